@@ -23,6 +23,7 @@
     <module>gateway</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>packages</module>
   </modules>
 
   <properties>

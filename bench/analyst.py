@@ -23,17 +23,24 @@ class Analyst:
         waits: list[float] = []
         failures = 0
         while len(waits) + failures < most and not ended.wait(PAUSE_SECONDS) and not self.system.is_late():
-            if not self.shell:
-                self.shell = self.system.open_shell()
-                self._ask(f"CALL pin({self.version})")
-            start = time.monotonic()
-            if self._ask(self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")):
-                waits.append(round(time.monotonic() - start, 2))
+            wait = self.ask()
+            if math.isfinite(wait):
+                waits.append(round(wait, 2))
             else:
                 failures += 1
-                self.leave()
         self.leave()
         return describe(waits, failures)
+
+    def ask(self) -> float:
+        """The seconds until the rows had come, or infinity if they never did."""
+        if not self.shell:
+            self.shell = self.system.open_shell()
+            self._ask(f"CALL pin({self.version})")
+        start = time.monotonic()
+        if self._ask(self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")):
+            return time.monotonic() - start
+        self.leave()
+        return math.inf
 
     def leave(self) -> None:
         if shell := self.shell:

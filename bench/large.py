@@ -30,9 +30,8 @@ from large_record import LargeRecord
 # In the order of a cold run, which waits for the cluster again once its nodes have been restarted.
 SCHEDULE = (
     ("wait", 60),
-    ("generate", 180),
-    ("split", 90),
-    ("load", 90),
+    ("generate", 210),
+    ("load", 150),
     ("wait", 60),
     ("night", 600),
     ("census", 20),
@@ -40,7 +39,7 @@ SCHEDULE = (
     ("triangle", 130),
 )
 LIMIT_SECONDS = dict(SCHEDULE)
-LOADING_STEPS = ("generate", "split", "load")
+LOADING_STEPS = ("generate", "load")
 STEPS = (*LOADING_STEPS, "night", "census", "sample", "triangle")
 TRIANGLE_FIELDS = ("rows", "seconds", "cells", "estimated_rows", "shuffled_rows", "worker_rows_max", "worker_rows_mean")
 
@@ -120,7 +119,6 @@ class LargeRun:
         work = {
             "wait": self.await_cluster,
             "generate": self.data.generate,
-            "split": self.data.split_off_last_day,
             "load": self.data.load,
             "night": self.run_night,
             "census": self.count_killed,

@@ -1,12 +1,21 @@
 """The tables of a large run, which the cluster generates and loads by itself."""
 
+import math
+import string
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import engine
 import webhdfs
 from large_cluster import LargeCluster
 from large_record import LargeRecord
 from workloads import NEWEST_TRANSFERS
+
+GENERATOR = engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql"
+MOST_ROWS_PER_FILE = 4_000_000
+# A transfer takes 18 bytes with these options, and 29 with Spark's defaults, which the timed append reads.
+COMPACT = "OPTIONS (compression 'zstd', 'parquet.writer.version' 'v2')"
 
 
 class LargeData:
@@ -23,32 +32,31 @@ class LargeData:
 
     def require_loaded(self) -> None:
         if not self._is_loaded():
-            sys.exit(f"The cluster does not hold the tables {self.label}. Take the steps generate, split and load.")
+            sys.exit(f"The cluster does not hold the tables {self.label}. Take the steps generate and load.")
 
     def generate(self) -> None:
-        files = self.cluster.files
-        if not self._is_loaded() and not files.exists(f"{self.url}/accounts"):
-            files.delete(self.url)  # Day 90 is left there if these tables were loaded once, and then replaced.
-            self.system.run("generate", "--transfers", self.transfers, "--seed", self.seed, "--out", self.url)
-            self.record.add(generated_bytes=files.size_bytes(self.url))
-
-    def split_off_last_day(self) -> None:
+        """Writes the generator's views itself, since the command `generate` cannot keep day 90 apart."""
         if self._is_loaded():
             return
-        (_, today), generated = NEWEST_TRANSFERS, f"{self.url}/transfers"
-        parts = {f"{self.url}/earlier": f"NOT {today}", f"{self.url}/today": today, f"{self.url}/nothing": "false"}
-        queries = [
-            self.system.start("query", f"SELECT * FROM parquet.`{generated}` WHERE {rows}", "--out", part)
+        _, today = NEWEST_TRANSFERS
+        parts = {
+            "accounts": f"{COMPACT} SELECT * FROM accounts",
+            "devices": f"{COMPACT} SELECT * FROM devices",
+            "earlier": f"{COMPACT} SELECT * FROM transfers WHERE NOT {today}",
+            "today": f"SELECT * FROM transfers WHERE {today}",
+            "nothing": "SELECT * FROM transfers WHERE false",
+        }
+        files = self.cluster.cores * math.ceil(self.transfers / MOST_ROWS_PER_FILE / self.cluster.cores)
+        views = string.Template(GENERATOR.read_text()).substitute(rows=self.transfers, seed=self.seed)
+        writes = [
+            f"INSERT OVERWRITE DIRECTORY '{self.url}/{part}' USING parquet {rows}"
             for part, rows in parts.items()
-            if not self.cluster.files.exists(part)
+            if not self.cluster.files.exists(f"{self.url}/{part}/_SUCCESS")
         ]
-        try:
-            for query in queries:
-                self.system.finish(query)
-        finally:
-            for query in queries:
-                query.kill()
-        self.cluster.files.delete(generated)
+        settings = ["SET TIME ZONE 'UTC'", f"SET spark.sql.leafNodeDefaultParallelism = {files}"]
+        with ThreadPoolExecutor(len(parts)) as shells:
+            list(shells.map(self.system.shell, ([*settings, views.removesuffix(";\n"), write] for write in writes)))
+        self.record.add(generated_bytes=self.cluster.files.size_bytes(self.url))
 
     def load(self) -> None:
         sources = {"transfers": "earlier", "accounts": "accounts", "devices": "devices"}

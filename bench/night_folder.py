@@ -1,5 +1,6 @@
 """A night's folder, as `hypercube night` takes it: a folder for each analyst, with five queries in it."""
 
+import re
 import sys
 from pathlib import Path
 
@@ -23,6 +24,11 @@ def result_path(number, name):
 def read(folder):
     """The queries below the folder: each one's SQL, by the path that its result has within a night's output."""
     return {file.relative_to(folder).with_suffix(""): file.read_text() for file in sorted(folder.rglob("*.sql"))}
+
+
+def listed_in(file: str) -> list[tuple[str, str]]:
+    """The queries of a file in this folder, as (name, SQL). Each follows a comment with its name."""
+    return re.findall(r"^-- (\S+)\n([^;]+);", Path(__file__).with_name(file).read_text(), re.MULTILINE)
 
 
 def main(draw, usage):

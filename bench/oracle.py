@@ -17,6 +17,17 @@ from engine import cores
 WRITTEN_ORDER = "SET disabled_optimizers = 'join_order,build_side_probe_side'"
 OWN_ORDER = "SET disabled_optimizers = ''"
 FIRST_TRY_SECONDS = 60
+SPARKS_FUNCTIONS = {
+    "array_join(x, glue)": "array_to_string(x, glue)",
+    "collect_list(x)": "list(x)",
+    "collect_set(x)": "list(DISTINCT x)",
+    "explode(x)": "unnest(x)",
+    "percentile(x, part)": "quantile_cont(x, part)",
+    "size(x)": "len(x)",
+    "sort_array(x)": "list_sort(x)",
+    "unix_date(x)": "x - DATE '1970-01-01'",
+    "unix_timestamp(x)": "epoch_us(x) // 1000000",
+}
 
 Cost = collections.namedtuple("Cost", "seconds cpu_seconds order", defaults=[None])
 UNFINISHED = Cost(math.inf, math.inf)
@@ -40,6 +51,8 @@ class Oracle:
             }
         )
         self.db.execute("SET enable_progress_bar = false")
+        for call, meaning in SPARKS_FUNCTIONS.items():
+            self.db.execute(f"CREATE MACRO {call} AS {meaning}")
         for table in tables.names:
             self.db.execute(f"CREATE {'TABLE' if native else 'VIEW'} {table} AS FROM '{data / table}/*.parquet'")
 

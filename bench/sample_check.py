@@ -89,9 +89,10 @@ class SampleCheck:
             """CREATE TABLE known AS
             SELECT DISTINCT name, found.* FROM named JOIN found ON id = transfer_id ORDER BY name"""
         )
-        parties = "SELECT unnest([src, dst]) FROM (FROM planted UNION ALL FROM found)"
-        generator.accounts("accounts", parties)
-        generator.devices("devices", parties)
+        for table in ("known", "planted", *(f"planted_{shape}" for shape in varied.CHOICES["shape"])):
+            parties = f"SELECT unnest([src, dst]) FROM {table}"
+            generator.accounts(f"{table}_accounts", parties)
+            generator.devices(f"{table}_devices", parties)
 
     def _check(self, name: str) -> Finding:
         sql, hunt = self.queries[name]
@@ -182,7 +183,9 @@ class SampledResult:
 
     def _over(self, table: str, sql: str) -> str:
         own = f"SELECT * EXCLUDE (name) FROM known WHERE name = '{self.name}'" if table == "known" else f"FROM {table}"
-        return f"WITH transfers AS NOT MATERIALIZED ({own}) FROM (\n{sql})"
+        tables = {"transfers": own, "accounts": f"FROM {table}_accounts", "devices": f"FROM {table}_devices"}
+        views = ", ".join(f"{name} AS NOT MATERIALIZED ({rows})" for name, rows in tables.items())
+        return f"WITH {views} FROM (\n{sql})"
 
 
 def announce(phase: str) -> None:

@@ -69,7 +69,7 @@ def test_await_is_not_told_of_a_failure_that_the_run_is_about_to_try_again(tmp_p
     assert not record.step("generate", lambda: sys.exit("Too late."))
     assert bench("await", tmp_path, "halfway", "--seconds", 0.4).returncode == 1
 
-    record.reopen(["generate", "split"])
+    record.reopen(["generate", "load"])
     assert bench("await", tmp_path, "halfway", "--seconds", 0.4).returncode == 3
     assert LargeRecord.at(tmp_path).facts["earlier_failures"] == ["generate: Too late."]
 

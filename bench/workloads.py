@@ -34,6 +34,8 @@ WORKLOADS = {
     "varied": Workload("varied.py", newest_day=NEWEST_TRANSFERS),
     "layered": Workload("layered.py", "remittances.sql", NEWEST_MOVEMENTS),
     "marketplace": Workload("marketplace.py", "marketplace.sql", NEWEST_ORDERS),
+    "airline": Workload("airline.py", "airline.sql"),
+    "cards": Workload("cards.py", "cards.sql"),
     "batch": Workload("batch.py", newest_day=NEWEST_TRANSFERS),
     "securities": Workload("securities.py", "securities.sql", NEWEST_TRADES),
 }

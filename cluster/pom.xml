@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>hypercube</groupId>
+      <artifactId>hypercube-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>hypercube</groupId>
       <artifactId>hypercube-store</artifactId>
       <version>${project.version}</version>
       <exclusions>

@@ -98,6 +98,7 @@ def compare_other_paths(cluster):
     for path, (sql, settings, evidence) in OTHER_PATHS.items():
         observe(lambda: all(map(cluster.executors, cluster.machines)), "a machine has no executor", 120)
         spark = Session(cluster.gateways()[0])
+        await_executors(cluster, spark)
         for name, value in settings.items():
             spark.conf.set(f"spark.hypercube.{name}", value)
         with counting(cluster, PEER_PORTS) as peer_bytes, counting(cluster, BLOCK_PORTS) as block_bytes:
@@ -113,6 +114,12 @@ def compare_other_paths(cluster):
         highest = counted * tolerance
         agreed.append(took_it and peers <= highest and lowest <= peers + blocks <= highest + DRIVER_BYTES)
     return agreed
+
+
+def await_executors(cluster, spark):
+    """One that registers later is sent shards in the background, between two queries, and the second is charged."""
+    machines = len(cluster.machines)
+    observe(lambda: call(spark, "gateway")[0].executors == machines, "an executor has not registered", 120)
 
 
 @contextlib.contextmanager

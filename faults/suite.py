@@ -1,6 +1,6 @@
 """The short runs that testing/run makes, by name. Each starts a cluster of its own, on cores of its own."""
 
-# This check prints what it finds and fails no build, since the known issue small-table-not-read-again breaks it in some runs.
+# This check prints what it finds and fails no build, since the known issue stage-not-computed-again breaks it in some runs.
 UNCOUNTED = "--uncounted what_can_be_computed_again_is"
 RUNS = {
     "layered": f"layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor {UNCOUNTED}",

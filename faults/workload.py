@@ -156,6 +156,16 @@ class Batch:
 
 
 @dataclasses.dataclass(frozen=True)
+class Change:
+    """A statement over one table, or else a rollback. It has a load's promises, and is recorded as one."""
+
+    key: str
+    table: str | None = None
+    statement: str | None = None
+    back_to: int | None = None
+
+
+@dataclasses.dataclass(frozen=True)
 class Batches:
     folder: Path
     seed: int

@@ -44,10 +44,22 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Draws rings in a page, into which it is copied whole. -->
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>cytoscape</artifactId>
+      <version>3.33.1</version>
+    </dependency>
     <dependency>
       <groupId>hypercube</groupId>
       <artifactId>hypercube-fuzzing</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>1.5.6.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -11,10 +11,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
+- [Two analysts' tasks declined each other's slots for eight minutes](bug-analysts-swap-no-slots.md)
 - [An append stored the account 0042 as 42](bug-append-drops-leading-zeros.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
 - [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
+- [A cell's blocks were joined while another task read them](bug-blocks-joined-under-a-reader.md)
 - [A query failed because executors came to its gateway](bug-bound-for-a-part-of-the-cluster.md)
 - [The bounds on computed values refused or broke queries that Spark answers](bug-bounds-refuse-ordinary-queries.md)
 - [A wildcard character in a path multiplied a load's Parquet rows](bug-bracket-in-path-multiplies-rows.md)
@@ -31,9 +33,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](bug-cancellation-test-timed-out.md)
 - [A query that was cancelled while its rows were counted was told an estimate of 10^15](bug-cancelled-count-tells-estimate.md)
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
+- [A cancelled task cost an executor its shards](bug-cancelled-task-abandons-runtime.md)
 - [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
+- [A single cell joined on the wrong column of a window](bug-cell-reads-wrong-column.md)
 - [A night's check ran a job that nothing could stop](bug-check-runs-a-job.md)
 - [A query with to_date('yesterday') got a copy of another's result](bug-clock-query-is-copied.md)
+- [A closed peer endpoint still answered](bug-closed-peer-still-answers.md)
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
 - [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
@@ -48,6 +53,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
 - [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
 - [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
+- [Functions read beyond a cut character](bug-cut-characters.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [A disk that damaged a cell's files gave the code `FAILED`](bug-damaged-cell-is-plain-failure.md)
@@ -64,6 +70,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
 - [A stock client's single cell could be fetched any number of times](bug-early-planned-cell-unbounded.md)
+- [A change of the file tree could be acknowledged before it was journalled](bug-edit-acknowledged-unjournalled.md)
 - [A pad with an empty filler was refused as too large](bug-empty-pad-refused.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
 - [Some errors in a group that a join drops were not left to Spark](bug-errors-without-a-class.md)
@@ -83,6 +90,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
 - [A query's first estimate covered only some of its joins](bug-first-estimate.md)
 - [Wrong answers that later releases of Spark have fixed](bug-fixed-in-later-sparks.md)
+- [93 queries waited for ever for covering queries that nobody ran](bug-followed-cover-never-ends.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
@@ -102,9 +110,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
 - [A worker that lost a kept cell's file failed the query](bug-kept-cell-unreadable.md)
 - [A join whose key read two earlier tables became a Cartesian product](bug-key-from-two-tables.md)
+- [A killed night went on saying that it ran](bug-killed-night-says-running.md)
 - [With Kryo, every query failed](bug-kryo-fails-every-query.md)
 - [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
 - [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
+- [Nobody replaced a frozen gateway while the leading master's supervisor was frozen](bug-leading-master-without-supervisor.md)
+- [The check of the ledger measured while an executor was joining](bug-ledger-test-met-a-late-executor.md)
 - [Changing a limit at one gateway brought back a token that was revoked at another](bug-limit-revives-a-token.md)
 - [A database that changed between two readings lost a join's rows](bug-live-source-read-twice.md)
 - [After a backup was restored, a load was acknowledged and saved nothing](bug-load-after-a-restore.md)
@@ -150,6 +161,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
 - [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
+- [A test's oracle failed if one stage ended before another](bug-oracle-depends-on-stage-order.md)
 - [A night that ran out of memory said that it was interrupted](bug-out-of-memory-says-interrupted.md)
 - [Padding kept a request out of the audit log](bug-padded-request.md)
 - [Spark's pages took up to twice the heap that it counted](bug-pages-take-more-than-counted.md)
@@ -160,6 +172,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
 - [Stored rows waited for a peer that had gone](bug-peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
+- [Three pins gave other rows than Spark reads](bug-pins-of-other-rows.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [PIVOT ignored collations, and counted an empty cell as NULL](bug-pivot-cells.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
@@ -177,8 +190,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
+- [A reduced query got a bound in place of its exact estimate](bug-reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
+- [After a loss, mappers fetched survivors outside the estimate](bug-remapped-survivors-outside-estimate.md)
 - [The status let a worker's disk go before any of its blocks was copied](bug-removed-worker-not-yet-missed.md)
 - [The steps for removing a worker could change the coordinators](bug-removing-a-worker-moves-coordinators.md)
 - [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
@@ -228,6 +243,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
 - [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
+- [A correlated subquery beside a union failed with "key not found"](bug-subquery-and-union.md)
 - [A join in a single cell's subquery passed the first estimate](bug-subquery-of-a-cell-outgrows-estimate.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
@@ -265,21 +281,33 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 ## Design decisions, measurements and checks
 
 - [Batches, the order of the loops, and sums](batches.md)
+- [Starting from another form's covering query](borrowed-covers.md)
+- [Bounding groups and plans](bounding-groups-and-plans.md)
 - [Bounds, however they are spelled](bounds.md)
 - [What a reduced query promises before its first pass](ceilings.md)
+- [Chance failures](chance-failures.md)
+- [Changing tables](changing-tables.md)
+- [The check of changes, stages and shards](check-of-changes-and-shards.md)
 - [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
+- [The check of takeovers](check-of-takeovers.md)
+- [The check of the final code](check-of-the-final-code.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
 - [The check of the fourth fixes after the audit](check-of-the-fourth-fixes.md)
 - [The check of the last fixes after the audit](check-of-the-last-fixes.md)
 - [The check of the second fixes after the audit](check-of-the-second-fixes.md)
 - [The check of the third fixes after the audit](check-of-the-third-fixes.md)
+- [The cold start of a night](cold-start.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
 - [The journals confirm the NameNode's lead for every call](confirming-the-lead.md)
 - [Other people's tests](conformance.md)
+- [What a pass costs on 250 machines](cost-of-a-pass.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
 - [What the fixes cost the nights](cost-of-the-fixes.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
+- [Bounds from the layout's degrees](degree-bounds.md)
+- [Leaving joins to Spark](doing-no-harm.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Equal queries run once](equal-queries.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
 - [One round for many queries](families.md)
@@ -287,6 +315,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Checking the promises from outside](faults.md)
 - [Fewer rows: what each means saves](fewer-rows.md)
 - [What many VMs showed that one machine had not](first-run-at-scale.md)
+- [The fixed costs of a night](fixed-costs.md)
+- [A night over tables that others keep](foreign-tables.md)
 - [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)
 - [Testing the join from outside](fuzzing.md)
 - [Does a gateway leak?](gateway-memory.md)
@@ -295,16 +325,20 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
+- [Known issues that were weighed again, and left open](issues-left-open.md)
 - [The local join](kernel.md)
 - [Expressions as kernels over words](kernels.md)
 - [Running, and checking, a night that is too large to repeat](large-runs.md)
+- [Sides that are too large to copy, and stages that are too large to lay out](large-sides.md)
 - [The last check](last-check.md)
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
 - [Layered SQL](layered-sql.md)
 - [Layout at load: the encoding pays, and sorting does not](layout.md)
 - [Load versions: one rename, and nothing else, publishes](load-versions.md)
+- [Planning and running a long round](long-rounds.md)
 - [What a night pays for losing its gateway](losing-a-gateway.md)
 - [Where the join meets Spark's optimiser](meeting-spark.md)
+- [The memory of reductions at full size](memory-of-reductions.md)
 - [Where the heap went](memory.md)
 - [Moving executors between gateways](moving-executors.md)
 - [Plain names](names.md)
@@ -312,36 +346,53 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [In which order a night runs its queries](night-order.md)
 - [The night runner: a thin client that trusts only published folders](night-runner.md)
 - [What a night's queries share](night-sharing.md)
+- [A night that needs no client](night-without-a-client.md)
 - [Cliffs in the local join](no-cliffs.md)
+- [One active gateway](one-active-gateway.md)
 - [One estimate for the whole query](one-ledger.md)
 - [What one lost machine may cost](one-lost-machine.md)
+- [One scheduler](one-scheduler.md)
 - [One version for a request, and for a session that moves](one-version-per-request.md)
+- [What the operators cost on nights that nobody has tuned for](operator-costs.md)
 - [Ordering the passes](ordering-the-passes.md)
 - [Placement under a simulated host](placement-simulation.md)
 - [Placement that is ours](placement.md)
 - [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
 - [Racing DuckDB, and finding where the CPU time goes](racing-duckdb.md)
+- [A lost or slow machine costs its own shards](recovery-by-shard.md)
 - [Reduce, then join](reduce-then-join.md)
 - [An exchange that grows as the square root of the cluster](relaying.md)
+- [Charging what Spark fetches again](repeated-fetches.md)
+- [Keeping which keys repeat](repeated-keys.md)
 - [The night's page: data in a file that draws itself](report-page.md)
 - [Requests that the stock client sends twice](requests-sent-twice.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
+- [A budget for each key's searches](search-budget.md)
+- [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
 - [The work that was set aside](set-aside.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)
 - [Not waiting for a silent machine](silent-machines.md)
+- [What is new since a version](since.md)
 - [Skew: weighted slots and split blocks, against SharesSkew](skew.md)
 - [Everything through CALL](sql-surface.md)
+- [Stages, and a root operator that reduces when it runs](stages.md)
 - [Gateways that stall, crash, or never start](stalls-and-crashes.md)
 - [Standing on Spark](standing-on-spark.md)
 - [Storing the layout](storing-the-layout.md)
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [One queue for all tests](test-suite.md)
+- [The time to a night's first result](the-first-result.md)
+- [The ladder of real clusters](the-ladder.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
 - [Timing the build with narrow indexes](timing-the-narrow-indexes.md)
+- [Errors are known by their types](typed-errors.md)
+- [Joins and stages on nights that nobody has tuned for](unseen-nights.md)
 - [Groups, sorts and windows over batches](vector-grouping.md)
 - [Joins as vector operators](vector-joins.md)
+- [From the shards to the result in batches](vector-pipelines.md)
 - [What four withdrawals cost the night](withdrawals.md)
+- [Work that grew with the files and the shards](work-for-each-shard.md)

@@ -16,3 +16,4 @@ A `DECLARE` computes its value after planning, and only planning had a budget fo
 
 **What stays open.** The size of a plan has no bound, which is `doubling-plan-fills-gateway`. A forecast would refuse ordinary chains of aliases that Spark never expands, and
 Spark has no hook inside the rules that expand them. A constant that reaches a call only through an equality was [bounded later](bug-constant-through-an-equality.md).
+A forecast can keep a filter from being pushed down without refusing anything, and `KeepFilterAboveDoubling` now does that. Views double during analysis, before any rule of ours sees them.

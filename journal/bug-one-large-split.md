@@ -12,4 +12,5 @@ Spark put the tasks, and `explain` could not give it.
 
 **Test.** `ChangingExecutorsTest.theEstimateCoversFetchingOneLargeSplitTwice`.
 
-**Cost.** On a cluster, the estimate is up to a third higher where one split has more than an executor's share, and over a million rows or 24 MiB.
+**Cost.** On a cluster, the estimate is up to a third higher where one split has more than an executor's share, and over a million rows or 1 MiB. That was 24 MiB at first, the
+largest buffer of a mapper. But a small executor has a smaller one, and writes such a split in several segments (`theEstimateCoversASplitOfSeveralSmallSegments`).

@@ -13,6 +13,6 @@ Without one it is stopped, and answered with `LIMIT_REACHED`. A turn from the st
 
 **Cost.** An analyst's fifth request at once that takes so long to analyse is refused. It does not wait.
 
-**What stays open.** The first 10 s need no turn, which is `burst-of-planning-crowds-gateway`. Of 120 such requests on three cores, all were still busy
+**What stayed open,** until `PlanningTurns` ([one-scheduler.md](one-scheduler.md)). The first 10 s needed no turn. Of 120 such requests on three cores, all were still busy
 half a minute after they had been cancelled. `PlanningLimit` overlooks a thread that has hardly run between two looks, but adding that time up did not help.
 The likely reason is that each reading of a stack waits for every busy thread to halt.

@@ -15,6 +15,8 @@ A spare total above the aggregate, dropped if a real one exists, would shuffle a
 **A wrong guess.** We took the FILTER to be enough. Beside a DISTINCT, Spark computes the arguments first, so the placeholder made `60 / coalesce(amount, 0)` fail.
 A FILTER on a DISTINCT also made Spark fail on an ordered `listagg`. Computed arguments are therefore NULL for a placeholder, and common functions that skip NULLs get no FILTER.
 
-**Limit.** A pandas aggregate function takes no FILTER, so a query with one is left as Spark plans it.
+**Python.** A pandas aggregate function takes no FILTER, and Spark never calls it on no rows, not even without a `GROUP BY`. NULL would be wrong for a function that counts.
+So a window over each group, which needs the aggregate's own shuffle and sort, drops the placeholder, or fails the query if it is alone (`PythonTotalsTest`).
+A correlated subquery without keys is left as Spark plans it, and gives NULL.
 
 **Test.** `GroupingSetsTest`, against DuckDB.

@@ -13,4 +13,4 @@ unreduced.
 
 **Test.** `GuessedSizesTest.aLayoutSplitsAHubWhereverItsRowsLie` and `SmallDriverTest.aShardThatWouldNotFitIsNotBuilt`.
 
-**Cost.** Designing a layout scans its tables once more, also under `night --explain`. An executor with one core has shards of half the size.
+**Cost.** Designing a layout scans its tables once more, also under `night --explain`. Of a large table it [now reads an eighth](the-first-result.md). An executor with one core has shards of half the size.

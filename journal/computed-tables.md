@@ -1,6 +1,6 @@
 # Computed inputs as temporary tables
 
-Stages were [withdrawn](withdrawals.md) later. What this says of a `LIMIT`, of `VALUES` and of the layout still holds.
+Stages were [withdrawn](withdrawals.md) later, and [built anew](stages.md). What this says of a `LIMIT`, of `VALUES` and of the layout still holds.
 
 ## The problem
 

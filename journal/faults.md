@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** Whoever wrote the recovery tests the failures that they thought of. So [faults/](../faults) was written by someone
-who had not read the engine, from the brief and the documents. It records what real clients send and get back, and judges only that.
+who had not read the engine, from the requirements and the documents. It records what real clients send and get back, and judges only that.
 
 ## Choices
 

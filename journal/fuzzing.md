@@ -3,7 +3,7 @@
 ## The problem
 
 A row lost between a band's edge, a folded cell and a split value does not crash anything, and no analyst would notice
-it. So the fuzzer and most of the tests in `spark/` were written before the engine, from the issues alone, and not by
+it. So the fuzzer and most of the tests in `spark/` were written before the engine, from the requirements alone, and not by
 its author.
 
 ## The fuzzer

@@ -13,7 +13,7 @@ file, and read the cluster's secret from the session's settings.
 4. **Our own listener around Spark's service, and lists of what is allowed**, applied before anything is resolved: message types,
    parsed operators, functions, settings and paths. Chosen.
 
-Reading Spark's source for ways round the lists turned up these, which the issue had not named: `SET` and the config call read
+Reading Spark's source for ways round the lists turned up these, which we had not foreseen: `SET` and the config call read
 secrets; `${...}` in SQL text reads settings and the environment; `from_xml` opens a file; a computed `IDENTIFIER` hides a function's
 name from the parser; and turning our join off evades the limit on rows, since Spark's joins have no estimate.
 

@@ -172,7 +172,7 @@ This check's own changes only add to the tests. Nobody else has read them, or it
 
 ## Before the audit
 
-After the last fixes, someone who had written none of the code listed the promises afresh from the brief and the documents, judged
+After the last fixes, someone who had written none of the code listed the promises afresh from the requirements and the documents, judged
 the changes that had been made to tests, and ran [the harness](../faults) again, on this computer and on real machines.
 
 **It found one violation, which is mended: a load was reported as failed by a client that could not know.** In 350 faults and 5,695 results, no load was lost,
@@ -221,7 +221,7 @@ Slow or refused, but no violation: on one-core VMs, the clusters took 59 to 102 
 
 ### The promises, and what holds each
 
-[The harness's README](../faults/README.md) names the check for each of the brief's five promises, and for those of the documents that it holds.
+[The harness's README](../faults/README.md) names the check for each of the five promises, and for those of the documents that it holds.
 These were read from the records by hand, and kept: a complete night's totals are the sums of its runs, and it has its page; and none of its queries took
 more runs than allowed.
 

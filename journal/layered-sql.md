@@ -5,7 +5,7 @@
 The [reduction](reduce-then-join.md) saw one block at a time, and only hops that were a table under filters and lookups. In the layered night
 (`bench/layered.py`) two hops in three are CTEs that unite, remove duplicates, look up, aggregate or apply a window. Each was computed in full before its
 ring saw a row. At scale 24, 60 of 100 queries were done after nine minutes, where DuckDB needs 79 s for all.
-[Performance](../docs/performance.md#the-layered-night) has the results.
+[The page of earlier figures](earlier-figures.md#the-layered-night) has the results.
 
 ## One conjunctive query for the whole plan
 

@@ -50,3 +50,5 @@ executor, which was mended in the gateway. And a client killed with `kill -9` le
 A refusal says nothing against a query, so it is not counted; instead the whole night stops once everything has been refused for two
 minutes. Counting refusals for each query would take 2,000 queries through their retries one by one. Losing the gateway under a query
 *is* counted, although the query is almost always innocent: otherwise one that brings gateways down would do so all night.
+
+The runner has since [moved into the engine](night-without-a-client.md).

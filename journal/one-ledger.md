@@ -1,6 +1,6 @@
 # One estimate for the whole query
 
-The brief promises that rows shuffled stay within 1.5 times an estimate that is reported before the query runs. We kept that for each block, and
+We promise that rows shuffled stay within 1.5 times an estimate that is reported before the query runs. We kept that for each block, and
 a query's figure grew as its blocks were planned. Spark's own joins were in no figure at all.
 
 No estimate can be first, close and never passed. Two databases with the same sizes and statistics can give a query's first join no row or
@@ -46,7 +46,7 @@ that Spark broadcasts whatever its size, and the shuffle that we put below a joi
 **Whether more should be refused.** Neither the missing refusal on an unchanged cluster, nor that of rows beyond `most_rows_after_joins`, breaks the promise by itself. The figures can be passed in two ways.
 One is a mistake in a bound, and there has been [a third](bug-subquery-of-a-cell-outgrows-estimate.md). A refusal would have made that a failure of a query that met no fault, so the cure is to mend the bound.
 The other is that Spark fetches an exchange again for a task's next attempt, before or after the last join. The ledger charges an exchange once, before its first fetch, so no refusal there would see this.
-To stop it we would have to refuse Spark's retries, and so fail queries for one lost worker. It is the known issue `sparks-retries-outgrow-estimate`.
+To stop it we would have to refuse Spark's retries, and so fail queries for one lost worker. [Those fetches are now charged](repeated-fetches.md).
 
 **An analyst's limit is another account,** which [is charged only for counted rows](bug-row-limit-bypassed.md). So a loose bound refuses nobody.
 

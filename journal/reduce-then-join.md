@@ -5,7 +5,7 @@
 On 32 eight-core VMs with 768 million transfers, 40 of the 200 queries of `bench/varied.py` were done after 300 s. Almost every row that the
 cube shipped was in no answer, and [families](families.md) could not help, since few of those queries differ only in their constants. A prototype
 had shown that semi-joins over two copies of the table leave about one row in 200. It knew the tables, and had no SQL, output or recovery. This file is
-about what we decided in building it into the engine. [Performance](../docs/performance.md#the-varied-night) has the results.
+about what we decided in building it into the engine. [The page of earlier figures](earlier-figures.md#the-varied-night) has the results.
 
 Only the choices under "Measured" were raced. The others were reasoned, and only the winner was built.
 

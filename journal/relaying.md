@@ -80,3 +80,19 @@ A tiny grid still misses: the kernel counts 1.06 times the report at N = 4, 1.17
 ## What is not known
 
 Nothing has run on real machines. The limits of 16 messages, 1.5 s and 1 MB were not raced. With relaying forced on four machines, `faults/run layouts` kept all 37 checks through a cut link, a closed peer port and a frozen executor.
+
+## Bulk goes directly
+
+On 128 machines the layout took 56 s, with the workers a third busy. Each received 4.4 GB meanwhile, nearly half of it only to pass it on, at 100 to 200 MB a second. The triangle's tiles, which are fetched directly, came at 250 to 350.
+The first touch of the heap's pages may have cost time too. But two machines that we looked at went on at the same pace once their free memory had stopped falling.
+
+A member now holds a step's parts back by their receiver. Once they come to 64 KB they go directly, and what is left at the step's end is relayed. Light steps therefore have the same messages as before.
+Among nine simulated members with 200 KB for each pair, a member sends 1.03 times its data, where relaying all of it comes to 1.75 times. At 6 billion transfers a pair of 250 machines has about 2 MB for each copy.
+
+| Option | Verdict |
+|---|---|
+| Send large parts directly | Not built. Among 4,000 shards the layout's parcels have a few KB each |
+| Never relay the layout | Not built. A small table would cost a message for each pair |
+| **Gather 64 KB for a receiver** | Kept. The limit is arithmetic: about 300 µs for a message, against 15 ns for a relayed byte |
+
+Above 512 members everything is still relayed, to bound the connections and the bytes that are held back. **The gain in time was not measured,** since one computer's network costs next to nothing.

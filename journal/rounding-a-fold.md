@@ -31,3 +31,35 @@ The figures are the planner's, for 6 billion rows and every count of workers fro
 
 The third is the one to build. Its tiles are those of a finer fold, and joined point by point they would be visited 1.3 to 2.6 times as often.
 So a region must first be able to index a set of tiles as one, where today it takes only consecutive ones.
+
+A fourth design needs the same, and reaches every count of workers. The cells (*x*, *y*, *z*) that differ only in *x* share the tile (*y*, *z*), so such a column can be cut anywhere along a refined *x*. A worker with the part *f* of a cell's work
+then has (1 + 2*f*)/3 of its rows, which is never more than today. On 31 workers that is 0.71 of the work and 0.81 of the rows, and 14% more rows in all. Short columns round badly. It was not built either.
+
+## Few idle workers, even work and no more rows
+
+We wanted all three for every count from 32 to 2,000. **No fold can give them.** A fold with the share *s* copies a row *s* times, and its busiest cell has 3 of the *s*³ points.
+Every tile of a cell is needed by all three of its points, so any cut of a cell sends some rows twice. With no more rows, then, a fold has at most (*s*³ + 2*s*)/3 cells.
+The planner takes each share at the first count that can hold it, *s*³/3 (`RoundingTest`). The busiest worker is within 1.15 times an even share for 1,225 of the 1,969 counts.
+
+| Workers | Cells | Idle | The busiest over an even share | Copies of a row |
+|--:|--:|--:|--:|--:|
+| 31 | 22 | 29% | 1.45 | 4 |
+| 41 | 22 | 46% | 1.92 | 4 |
+| 127 | 119 | 6.3% | 1.11 | 7 |
+| 128 | 119 | 7.0% | 1.12 | 7 |
+| 249 | 249 | 0 | 1.02 | 9 |
+| 250 | 249 | 0.4% | 1.03 | 9 |
+
+On 127 workers the fourth design would take 7% off the busiest worker's rows, and add 4% to the total. In a night the idle workers have other queries to run, so we left it unbuilt.
+
+**A design that is no fold could do better on all three.** Give a worker a *set* of buckets, with every tile among them, and choose the sets so that any three buckets are together in exactly one. Those are Steiner systems.
+With *v* buckets in sets of *k*, a row between two buckets is copied (*v* − 2)/(*k* − 2) times. A triangle with a repeated bucket lies in several sets, and needs a rule that picks one.
+
+| *k*, *v* | Cells | Copies of a row between two buckets | The fold's cells at those copies |
+|---|--:|--:|--:|
+| 4, 10 | 30 | 4 | 22 |
+| 6, 22 | 77 | 5 | 42 |
+| 6, 26 | 130 | 6 | 72 |
+| 8, 50 | 350 | 8 | 176 |
+
+This is arithmetic only. Such a cell must index all its tiles as one, and the systems exist for few sizes, so other counts would need coverings that overlap.

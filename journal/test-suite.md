@@ -63,3 +63,16 @@ reader found that looser, since the night's own threads cause such waiting too. 
 It took 28 minutes 41 seconds and 549 minutes of processor time, for 2,959 tests, with other work beside it for about half of that time. Three failed: the two above, and the
 check of formatting. So 32 cores need over 17 minutes however the jobs are packed, and **the aim of 15 is missed**. `faults/cancellation` had failed once on four
 cores that others were using, with 0.29 cores busy against its limit of 0.25. It passed on twelve of its own, which it keeps; we did not find what had kept running.
+
+## Ports and process ids that come round again
+
+Three fixtures asked the kernel for a free port, closed it, and started a gateway there seconds later, while other jobs were asking for ports too. We saw no failure from it.
+They now keep the port bound without listening (`ReservedPorts`).
+
+`faults/strike` failed once while it removed its cluster, at a load of 200: "a process outlived SIGKILL". No such process was left afterwards. The machine has 32,768 ids, which the suite's threads use up within minutes,
+and the harness looked only at the id. We take that for the cause, but have not reproduced it. The harness now also compares the process's start time, within the same 60 s.
+
+## Where it stands
+
+A whole run of 3,610 tests took 21 minutes and 416 minutes of processor time, with little beside it. **The aim of 15 is still missed.** `times.csv` was left as it was: jobs that were
+timed under load look light, and would be packed more tightly. [Chance failures](chance-failures.md) counts the runs and failures of our search for unsteady tests.

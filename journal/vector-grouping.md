@@ -1,7 +1,7 @@
 # Groups, sorts and windows over batches
 
 Spark's operators cost about 980 core-nanoseconds a row to group by a pair of keys, and 1,980 to group and then rank. A prototype over words took 123 and 203, but had no
-spilling, no nulls in keys and no decimals beyond 64 bits. This entry is about the operators that replace it, and about the pipeline that hosts them.
+spilling, no nulls in keys and no decimals beyond 64 bits. This entry is about the operators that replace it, and about the pipeline that hosts them. They have since been [turned on](vector-pipelines.md).
 
 ## Decisions
 

@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>hypercube</groupId>
+      <artifactId>hypercube-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>${spark.version}</version>

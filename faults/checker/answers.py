@@ -42,6 +42,11 @@ def collect(history, versions):
         for folder in sorted((results / name).glob("[!._]*/[!._]*")):
             if folder.parent.name != workload.UNRULY_ANALYST:
                 yield Answer(f"{name}/{folder.name}", folder.name, folder, published_report(folder) or {}, allowed)
+    for start in history.of("detach"):
+        if start.complete and (name := start.sent["name"]) not in nights(history):
+            allowed = [start.reply["report"]["version"]]
+            for folder in sorted((results / name).glob("[!._]*/[!._]*")):
+                yield Answer(f"{name}/{folder.name}", folder.name, folder, published_report(folder) or {}, allowed)
 
 
 def nights(history):

@@ -39,30 +39,35 @@ def losing_one_worker_fails_no_query(case):
             yield f"{label} met only {faults[0]}: {why}"
 
 
+def gateways_of(request):
+    """The one that it was sent to, and the active one if that was a standby. Empty if that is not known."""
+    return {request.sent.get("gateway"), *request.reply.get("forwarded_to", [])} - {None}
+
+
 def failed_queries(case):
-    """As (label, reason, its gateway if that is known, when it began, the faults at the time)."""
+    """As (label, reason, its gateways if they are known, when it began, the faults at the time)."""
     for request in case.history.of("query"):
         if request.outcome not in ("complete", "killed", "hung"):
             faults = cluster_faults(case, request.began, request.ended)
-            yield request, reason(request), request.sent.get("gateway"), request.began, faults
+            yield request, reason(request), gateways_of(request), request.began, faults
     for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
         if run.get("error"):
-            yield label, run["error"], run.get("gateway"), began, faults
+            yield label, run["error"], {run.get("gateway")} - {None}, began, faults
 
 
-def spares(fault, gateway):
-    """Whether the fault took one machine at most, and surely not the gateway's."""
+def spares(fault, gateways):
+    """Whether the fault took one machine at most, and surely not that of one of the gateways."""
     if fault.costs != "machine":
         return fault.costs == "worker"
-    return fault.gateways is not None and (gateway not in fault.gateways if gateway else not fault.gateways)
+    return fault.gateways is not None and (gateways.isdisjoint(fault.gateways) if gateways else not fault.gateways)
 
 
 def losing_another_machine_than_its_gateway_fails_no_query(case):
     """A fault that was undone before the query began is not a second one, even if the cluster was still mending."""
-    for label, why, gateway, began, faults in failed_queries(case):
+    for label, why, gateways, began, faults in failed_queries(case):
         met = [fault for fault in faults if fault.healed >= began]
-        if faults and len(met) <= 1 and all(spares(fault, gateway) for fault in faults):
+        if faults and len(met) <= 1 and all(spares(fault, gateways) for fault in faults):
             yield f"{label} met only {(met or faults)[-1]}: {why}"
 
 
@@ -98,6 +103,9 @@ def failures_are_reported_as_documented(case):
                 yield f"{request} was good input, and ended with exit code {code}: {reason(request)}"
             elif request.kind == "estimate" and not code:
                 if "estimated_rows" not in (report or {}):
+                    yield f"{request} ended with exit code 0, and printed {report}"
+            elif request.kind in ("detach", "cancel") and not code:
+                if (report or {}).get("status") != {"detach": "running", "cancel": "failed"}[request.kind]:
                     yield f"{request} ended with exit code 0, and printed {report}"
             elif (
                 not report

@@ -7,7 +7,7 @@ import time
 
 import workload
 from clients.connect import in_background
-from history import HANG_SECONDS
+from history import HANG_SECONDS, Request
 from lab import credentials
 
 OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
@@ -28,17 +28,37 @@ def json_values(text):
 class CommandLine:
     name = "command line"
 
-    def __init__(self, recorder, launcher, gateways):
+    def __init__(self, recorder, launcher, gateways, token=None):
         self.recorder = recorder
+        self._environment = {"HYPERCUBE_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=2"}
+        self._environment |= {"HYPERCUBE_TOKEN": token} if token else {}
         self.launcher = launcher
         self.connect = credentials.command_line_url(gateways)
         self.running = {}
         self._killed = set()
 
     def load(self, batch):
+        if isinstance(batch, workload.Change):
+            return self._change(batch)
         files = [f"{table}={workload.file(self.recorder.folder, batch.key, table)}" for table in batch.tables]
         with self.recorder.request("load", self.name, **vars(batch)) as request:
             request.reply = self._run(request, "load", "--key", batch.key, *["--append"] * batch.append, *files)
+        return request
+
+    def _change(self, change):
+        command, subject = ("query", change.statement) if change.statement else ("rollback", change.back_to)
+        with self.recorder.request("load", self.name, **vars(change)) as request:
+            request.reply = self._run(request, command, "--key", change.key, "--", subject)
+        return request
+
+    def back_up(self, folder):
+        with self.recorder.request("copy", self.name, name=folder.name) as request:
+            request.reply = self._run(request, "backup", "--out", folder)
+        return request
+
+    def restore_backup(self, folder):
+        with self.recorder.request("restore", self.name, name=folder.name) as request:
+            request.reply = self._run(request, "restore", folder)
         return request
 
     def versions(self):
@@ -89,6 +109,18 @@ class CommandLine:
             }
         return request
 
+    def steer_night(self, kind: str, name: str, url: str, *words: object) -> Request:
+        """Detaches, follows or cancels the night at the URL, as the words say."""
+        with self.recorder.request(kind, self.name, name=name, url=url) as request:
+            request.reply = self._run(request, "night", "--out", url, *words, limit_seconds=2 * HANG_SECONDS)
+        return request
+
+    def meddle(self, name: str, url: str, *words: object) -> Request:
+        """The same for another user's night. A refusal is the right answer, so the command's own reply is `answer`."""
+        with self.recorder.request("meddle", self.name, name=name, words=list(map(str, words))) as request:
+            request.reply = {"outcome": "complete", "answer": self._run(request, "night", "--out", url, *words)}
+        return request
+
     def shell(self, name, version, readings):
         """Pins the version, and reads the query through a view so many times. The reply has the rows of each reading."""
         script = f"CALL pin({version}); CREATE TEMP VIEW asked AS {workload.sql(name)};" + "SELECT * FROM asked;" * readings
@@ -116,7 +148,7 @@ class CommandLine:
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
-            env=os.environ | {"HYPERCUBE_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=2"},
+            env=os.environ | self._environment,
         )
         if script:
             with process.stdin:

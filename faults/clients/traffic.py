@@ -6,6 +6,7 @@ import itertools
 import random
 import threading
 import time
+from pathlib import Path
 
 import workload
 from clients.command_line import CommandLine
@@ -108,8 +109,8 @@ class Traffic:
         self._night(name, names, cellMemory=self._memory(name))
         self._stop.wait(15)
 
-    def _night(self, name, names, url=None, **settings):
-        """Resumes the night until it is complete."""
+    def write_night(self, name: str, names: list[str], url: str | None) -> tuple[Path, list[str]]:
+        """Returns the folder of the night's files, and the names of its results."""
         queries = self.recorder.folder / "nights" / name
         for place, query in enumerate(names):
             # A third analyst asks everything again, so that results are also copied while faults strike.
@@ -118,6 +119,11 @@ class Traffic:
                 (queries / analyst / f"{query}.sql").write_text(comment + workload.sql(query))
         results = [str(file.relative_to(queries).with_suffix("")) for file in queries.glob("*/*.sql")]
         self._stored_by_nights |= {f"{name}/{result}": f"{url}/{result}" for result in results if url}
+        return queries, results
+
+    def _night(self, name, names, url=None, **settings):
+        """Resumes the night until it is complete."""
+        queries, results = self.write_night(name, names, url)
         deadline = time.time() + 2 * HANG_SECONDS
         while True:
             start = self.command_line.night(name, queries, url, **settings)

@@ -28,9 +28,21 @@ def send(pids, number):
     return reached
 
 
+def start_ticks(pid: int) -> str | None:
+    with contextlib.suppress(OSError, IndexError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    return None
+
+
 def kill(pids):
-    reached = send(pids, signal.SIGKILL)
-    observe(lambda: not any(map(state, reached)), "a process outlived SIGKILL", seconds=60)
+    """A busy computer soon gives a dead process's number to a new process or thread, which has another start."""
+    starts = {pid: start_ticks(pid) for pid in pids}
+    reached = send(starts, signal.SIGKILL)
+
+    def lives(pid: int) -> bool:
+        return bool(state(pid)) and start_ticks(pid) == starts[pid]
+
+    observe(lambda: not any(map(lives, reached)), "a process outlived SIGKILL", seconds=60)
     return reached
 
 

@@ -7,15 +7,17 @@ import shutil
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from runner import discovery, jobs, project, quick_start
-from runner.execution import Outcome
+from runner.execution import Outcome, in_one_line
 from runner.jobs import Declarations, Job
 from runner.scheduler import LAUNCHER, Scheduler
 from runner.suite_run import SuiteRun
 
 USABLE_FRACTION_OF_MEMORY = 0.85
 SKIP_CHARACTERS = 200
+PTRACE_SCOPE = Path("/proc/sys/kernel/yama/ptrace_scope")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,7 +31,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
     parser.add_argument("--record", action="store_true", help="keep the times of passed jobs in testing/times.csv")
     parser.add_argument("--strict", action="store_true", help="fail a fault run that this machine cannot make")
-    return parser.parse_args()
+    parser.add_argument("--shake", action="store_true", help="hold up random threads, to bring out races")
+    parser.add_argument("--repeat", type=int, default=1, metavar="N", help="run each job N times")
+    options = parser.parse_args()
+    if options.record and (options.shake or options.repeat > 1):
+        parser.error("--record needs an ordinary run, without --shake or --repeat")
+    if options.shake and os.geteuid() and PTRACE_SCOPE.exists() and int(PTRACE_SCOPE.read_text()):
+        parser.error(f"--shake needs root, or 0 in {PTRACE_SCOPE}")
+    return options
 
 
 def build(run: SuiteRun, declarations: Declarations) -> None:
@@ -70,7 +79,7 @@ def summarise(outcomes: dict[str, Outcome]) -> int:
         print(skip[:SKIP_CHARACTERS])
     failures = [f"FAILED {name}: {failure}" for name in sorted(outcomes) for failure in outcomes[name].failures]
     for failure in failures:
-        print(failure.partition("\n")[0])
+        print(in_one_line(failure))
     passed = sum(outcome.passed for name, outcome in outcomes.items() if not jobs.is_build_step(name))
     print(f"{passed} passed, {len(failures)} failed, {len(skips)} skipped")
     return 1 if failures else 0
@@ -94,6 +103,8 @@ def build_and_test(options: argparse.Namespace) -> int:
             print(f"{scheduler.expected_seconds(job):4.0f} s {needs}  {job.name}")
         return 0
     run.say(f"Running {len(chosen)} of {len(found)} jobs on {len(cores)} cores and {options.memory:.0f} GiB.")
+    chosen = [job.shaken() if options.shake else job for job in chosen]
+    chosen += [job.repetition(number) for number in range(2, options.repeat + 1) for job in chosen]
     run.start(quick_start.archive_jobs(chosen) + chosen)
     run.finish()
     usage = {name: outcome.usage for name, outcome in run.outcomes.items()}

@@ -18,6 +18,10 @@ SKIPPED_STATUS = 77
 LOG_LINES = 60
 FAILURE_LINES = 40
 LINE_CHARACTERS = 500
+GIST_CHARACTERS = 300
+# How the fault harness marks a check that has failed.
+BROKEN_PROMISE = "BROKEN"
+LOG_FOLLOWS = "Its log ends:"
 
 
 @dataclass
@@ -32,9 +36,10 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
     results.mkdir(parents=True, exist_ok=True)
     log, usage = results / "log", results / "usage.json"
     limits = ("--cores", *map(str, cores), f"--limit-seconds={limit_seconds}", f"--usage={usage}")
+    shake = ["--shake"] if job.is_shaken else []
     with log.open("w") as output, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         status = subprocess.run(
-            [project.python_with_tools(), SUPERVISOR, *limits, "--", *job.command],
+            [project.python_with_tools(), SUPERVISOR, *limits, *shake, "--", *job.command],
             cwd=job.directory,
             env={**os.environ, "TMPDIR": scratch, **quick_start.environment_of(job), **job.environment},
             stdin=subprocess.DEVNULL,
@@ -53,7 +58,7 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
         outcome.passed = 1
     if not outcome.failures and (status or not (outcome.passed or outcome.skips)):
         problem = f"It exited with status {status}" if status else "It ran no test"
-        outcome.failures.append(f"{problem}. Its log ends:\n{end_of(log)}")
+        outcome.failures.append(f"{problem}. {LOG_FOLLOWS}\n{end_of(log)}")
     return outcome
 
 
@@ -79,6 +84,21 @@ def abridged(trace: str) -> str:
     if len(lines) > FAILURE_LINES:
         lines[FAILURE_LINES // 2 : -FAILURE_LINES // 2] = ["..."]
     return "\n".join(line[:LINE_CHARACTERS] for line in lines)
+
+
+def in_one_line(failure: str) -> str:
+    """The test, its message, its root cause and our first frame, for those who see only the end of a run."""
+    title, *lines = failure.splitlines()
+    frames = [line for line in lines if line.startswith("\tat ")]
+    if explained_by_pytest := [line[1:] for line in lines if line.startswith("E  ")]:
+        parts = [" ".join(explained_by_pytest), lines[-1]]
+    elif frames and not title.endswith(LOG_FOLLOWS):
+        causes = [line for line in lines if line.startswith("Caused by: ")]
+        test_frames = [frame for frame in frames if "Test." in frame]
+        parts = [" ".join(lines[: lines.index(frames[0])]), *causes[-1:], *dict.fromkeys([frames[0], *test_frames[:1]])]
+    else:
+        parts = [line for line in lines if line.startswith(BROKEN_PROMISE)] or lines[-3:]
+    return " | ".join(" ".join(part.split())[:GIST_CHARACTERS] for part in [title, *parts] if part.strip())
 
 
 def end_of(log: Path) -> str:

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from runner.execution import execute
-from runner.jobs import Job, Needs
+from runner.execution import execute, in_one_line
+from runner.jobs import Job, Needs, results_of
 
 CORE = max(os.sched_getaffinity(0))
 PASSED = '<testcase name="good"/>'
@@ -62,3 +62,26 @@ def test_a_daemon_is_measured_and_does_not_outlive_its_job(run, tmp_path):
     outcome = run(f"setsid --fork '{sys.executable}' -c '{daemon}' | head -n 1 >pid")
     assert outcome.passed == 1 and outcome.usage.cpu_seconds >= 0.5
     assert not Path("/proc", (tmp_path / "pid").read_text().strip()).exists()
+
+
+@pytest.mark.parametrize(
+    "failure, line",
+    [
+        (
+            "a()\nAborted:\n  lost\n\tat hypercube.A.b\n\tat hypercube.ATest.a\nCaused by: X\nCaused by: Y",
+            "a() | Aborted: lost | Caused by: Y | at hypercube.A.b | at hypercube.ATest.a",
+        ),
+        ("test_a\n>   assert x == 4\nE   assert 3 == 4\n\na.py:7: Error", "test_a | assert 3 == 4 | a.py:7: Error"),
+        ("Its log ends:\n\tat hypercube.A.b\n1\n2\n3", "Its log ends: | 1 | 2 | 3"),
+        ("Its log ends:\nBROKEN x1  a\nkept b\nkept c\n2 passed, 1 failed", "Its log ends: | BROKEN x1 a"),
+    ],
+)
+def test_one_line_says_why_a_test_failed(failure, line):
+    assert in_one_line(failure) == line
+
+
+def test_a_repetition_keeps_its_results_apart():
+    first, second = results_of("core/ATest"), results_of("core/ATest#2")
+    again = Job("core/ATest", Needs(), [f"--reports={first}"], environment={"HOME": f"{first}/home"}).repetition(2)
+    assert (again.command, again.environment) == ([f"--reports={second}"], {"HOME": f"{second}/home"})
+    assert again.recorded_name == "core/ATest"

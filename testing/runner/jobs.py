@@ -14,6 +14,7 @@ from runner.project import ROOT
 DECLARATIONS = ROOT / "testing" / "jobs.toml"
 RECORDED_USAGE = ROOT / "testing" / "times.csv"
 RESULTS = ROOT / "target" / "suite"
+SLOW_STAGES = "-Dspark.plugins.defaultList=hypercube.testing.SlowStagesPlugin"
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,27 @@ class Job:
     environment: Mapping[str, str] = field(default_factory=dict)
     # Whether it leaves reports in JUnit's XML format among its results. Otherwise the whole job is one test.
     writes_reports: bool = False
+    is_shaken: bool = False
+
+    def shaken(self) -> "Job":
+        """Only the JVM of a JUnit class has the plugin on its class path."""
+        program, *arguments = self.command
+        options = [SLOW_STAGES] if Path(program).name == "java" else []
+        return dataclasses.replace(self, command=[program, *options, *arguments], is_shaken=True)
+
+    def repetition(self, number: int) -> "Job":
+        """The same job with a name and results of its own, so that both can run at once."""
+        name = f"{self.name}#{number}"
+
+        def moved(text: str | Path) -> str:
+            return str(text).replace(str(results_of(self.name)), str(results_of(name)))
+
+        environment = {variable: moved(value) for variable, value in self.environment.items()}
+        return dataclasses.replace(self, name=name, command=list(map(moved, self.command)), environment=environment)
+
+    @property
+    def recorded_name(self) -> str:
+        return self.name.partition("#")[0]
 
 
 @dataclass(frozen=True)

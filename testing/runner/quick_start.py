@@ -11,6 +11,8 @@ from runner.project import ROOT
 SPARK_CLASSES = ROOT / "cluster/src/main/resources/hypercube/cluster/config/classes.txt.gz"
 # Making an archive takes about as long as it saves this many jobs.
 JOBS_THAT_REPAY_AN_ARCHIVE = 6
+# Identity hash codes that differ from run to run, and a Spark that soon cleans up what is no longer referred to.
+SHAKEN_JVM = ("-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=0", "-Dspark.cleaner.periodicGC.interval=7s")
 
 
 def archive_job_name(job: Job) -> str:
@@ -28,6 +30,8 @@ def environment_of(job: Job) -> dict[str, str]:
         options += ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=256m", "-XX:MetaspaceSize=256m"]
     if job.needs.class_archive:
         options.append(f"'-XX:SharedArchiveFile={archive_for(job)}'")
+    if job.is_shaken:
+        options += SHAKEN_JVM
     inherited = os.environ.get("JAVA_TOOL_OPTIONS", "")
     return {"JAVA_TOOL_OPTIONS": " ".join([*options, inherited])} if options else {}
 

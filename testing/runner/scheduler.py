@@ -38,7 +38,8 @@ class Scheduler:
         self._waiting.sort(key=lambda job: (not is_build_step(job.name), -self.expected_seconds(job)))
 
     def expected_seconds(self, job: Job) -> float:
-        seconds = self._recorded[job.name].seconds if job.name in self._recorded else UNRECORDED_SECONDS
+        used = self._recorded.get(job.recorded_name)
+        seconds = used.seconds if used else UNRECORDED_SECONDS
         return seconds * max(1, job.needs.cores / len(self._cores))
 
     def start_what_fits(self, now: float) -> list[Placement]:
@@ -73,7 +74,7 @@ class Scheduler:
 
     def _load(self, job: Job) -> float:
         """The part of each of its cores that is kept for it."""
-        used = self._recorded.get(job.name)
+        used = self._recorded.get(job.recorded_name)
         is_light = used and used.cpu_seconds < LIGHT_LOAD * used.seconds * min(job.needs.cores, len(self._cores))
         return 0.5 if is_light and job.needs.shares_cores and self._shares_cores else 1
 

@@ -8,11 +8,13 @@ import traceback
 
 from runner import project
 from runner.execution import Outcome, execute
-from runner.jobs import Job, Usage, results_of
+from runner.jobs import Job, Usage, is_build_step, results_of
 from runner.scheduler import Placement, Scheduler
 
 # A job hangs once it has taken this long, and this many times its recorded time besides.
 HANG_SECONDS, HANG_FACTOR = 600, 4
+# The first build on a machine downloads every library.
+BUILD_HANG_SECONDS = 3600
 FAILURES_SHOWN = 5
 
 
@@ -51,7 +53,8 @@ class SuiteRun:
 
     def _execute(self, placement: Placement) -> None:
         job = placement.job
-        limit_seconds = HANG_SECONDS + HANG_FACTOR * self._scheduler.expected_seconds(job)
+        least_seconds = BUILD_HANG_SECONDS if is_build_step(job.name) else HANG_SECONDS
+        limit_seconds = least_seconds + HANG_FACTOR * self._scheduler.expected_seconds(job)
         try:
             outcome = execute(job, placement.cores, limit_seconds, results_of(job.name))
         except Exception:

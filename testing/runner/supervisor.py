@@ -21,14 +21,17 @@ import psutil
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 SAMPLE_SECONDS = 2
 TIDY_SECONDS = 10
+SHAKER = Path(__file__).with_name("shaker.py")
 
 
 class Supervisor:
-    def __init__(self, command: list[str]) -> None:
+    def __init__(self, command: list[str], is_shaken: bool) -> None:
         self.status = 1
         self.most_bytes = 0
         self._ended = threading.Event()
         self._pid = os.posix_spawnp(command[0], command, os.environ, setsigdef=[signal.SIGPIPE, signal.SIGXFSZ])
+        if is_shaken:
+            os.posix_spawn(sys.executable, [sys.executable, str(SHAKER)], os.environ)
         self._reaper = threading.Thread(target=self._reap)
         self._reaper.start()
 
@@ -84,6 +87,7 @@ def main() -> int:
     parser.add_argument("--cores", type=int, nargs="+", required=True)
     parser.add_argument("--limit-seconds", type=float, required=True)
     parser.add_argument("--usage", type=Path, required=True)
+    parser.add_argument("--shake", action="store_true")
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
 
@@ -94,7 +98,7 @@ def main() -> int:
     os.sched_setaffinity(0, options.cores)
 
     began = time.monotonic()
-    supervisor = Supervisor(options.command)
+    supervisor = Supervisor(options.command, options.shake)
     try:
         if hangs := not supervisor.ends_within(options.limit_seconds):
             supervisor.dump_threads()

@@ -17,7 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hdfs_stranger
-from known_issue import known_issue
 from local_cluster import LAUNCHER, TRIANGLES, LocalCluster, triangles
 from pyspark.errors import PySparkException
 
@@ -68,6 +67,49 @@ class EmptyDisks(OnACluster):
             self.load_and_read()
             self.cluster.up()
         self.read()
+
+    def test_a_drained_machine_holds_no_copy_that_is_needed(self):
+        def tables_on(machine):
+            found = set()
+            for block in self.cluster.disk(machine).glob("datanode/**/finalized/**/blk_*[0-9]"):
+                with contextlib.suppress(FileNotFoundError):
+                    if block.read_bytes().startswith(b"PAR1"):
+                        found.add(block.name)
+            return found
+
+        def lacking():
+            return tables_on("m4") - (tables_on("m1") & tables_on("m2") & tables_on("m3"))
+
+        file = self.cluster.folder / "home" / "cluster.conf"
+        self.addCleanup(file.write_text, file.read_text())
+        with self.cluster.session() as spark:
+            while not lacking():
+                self.cluster.append(spark)
+            file.write_text(file.read_text() + "\ndraining = m4\n")
+            self.assertTrue(self.cluster.run("status", "--wait")["whole"])
+            self.assertEqual(set(), lacking())
+            self.cluster.read_every_version(spark)
+
+    def test_worker_joins_and_leaves_and_no_coordinator_restarts(self):
+        def coordinators():
+            roles = ("node", "namenode", "master", "gateway", "zookeeper", "journal")
+            return {one["pid"] for one in self.cluster.processes() if one["role"] in roles and one["machine"] < "m4"}
+
+        before, file = coordinators(), self.cluster.folder / "home" / "cluster.conf"
+        with self.cluster.session() as spark:
+            self.cluster.append(spark)
+            with_four = file.read_text()
+            self.cluster.up("--machines", "5")
+            self.cluster.wait_until(lambda: self.cluster.processes(role="executor", machine="m5"))
+            self.cluster.append(spark)
+
+            self.cluster.run("stop", "m5")
+            copies = ("in doubt", "lack a copy")
+            self.cluster.wait_until(lambda: not any(one in str(self.cluster.run("status")["problems"]) for one in copies))
+            file.write_text(with_four)
+            self.assertTrue(self.cluster.run("status", "--wait")["whole"])
+            self.cluster.read_every_version(spark)
+        self.assertEqual(before, coordinators())
 
 
 class OldDisksAndSilence(OnACluster):
@@ -177,8 +219,9 @@ class CrashingQueries(OnACluster):
         except PySparkException as error:
             return str(error)
 
-    def test_a_query_that_exhausts_one_gateway_never_runs_at_the_other(self):
-        other, home = self.cluster.processes(role="gateway")
+    def test_a_query_that_exhausts_a_gateway_is_tried_once_and_only_beside_a_ready_standby(self):
+        other, home = sorted(self.cluster.processes(role="gateway"), key=lambda gateway: gateway["leader"])
+        other_start = started_at(other["pid"])
         threads = ThreadPoolExecutor()
         stock = threads.submit(self.send, self.SLOW.format(1), home)
         self.cluster.wait_until(lambda: self.cluster.running_queries(home) == 1)
@@ -187,7 +230,6 @@ class CrashingQueries(OnACluster):
         culprit = threads.submit(self.send, self.HUNGRY, home)
         self.cluster.wait_until(lambda: not alive(home["pid"]))
 
-        self.assertRegex(self.send(self.HUNGRY, other), r"\[QUERY_SUSPECTED].*ran out of memory")
         self.assertEqual(7, self.send("SELECT count(*) FROM range(7)", other))
         self.assertEqual([[3]], ours.result()["rows"])
 
@@ -195,10 +237,13 @@ class CrashingQueries(OnACluster):
         stock.result(), culprit.result()
         self.assertEqual(2, self.send(self.SLOW.format(1), home))
         self.assertEqual(2, self.send(self.SLOW.format(1), other))
+        self.assertTrue(alive(other["pid"], other_start))
+        (restarted,) = (one for one in self.cluster.processes(role="gateway") if one["machine"] == home["machine"])
         self.send(self.HUNGRY, home)
+        self.cluster.wait_until(lambda: not alive(other["pid"], other_start))
         for gateway in (home, other):
             self.assertRegex(self.send(self.HUNGRY, gateway), r"\[QUERY_QUARANTINED].*ran out of memory")
-        self.assertTrue(alive(other["pid"]))
+        self.assertTrue(alive(restarted["pid"]))
 
 
 class Strangers(unittest.TestCase):
@@ -324,7 +369,6 @@ class OthersGoOn(OnACluster):
         self.assertEqual(0, self.deaths_by(unforeseen, r"\[OUT_OF_MEMORY]"))
         self.assertEqual(0, self.deaths_by(f"SELECT repeat('ab', 100000 + int(id)) RLIKE '^(a|b)*$' {one_row}", "StackOverflow"))
 
-    @known_issue("filled-heap-costs-executors", fails_with="An executor died")
     def test_one_task_that_fills_the_heap_bit_by_bit_fails_alone(self):
         sql = "SELECT size(collect_list(repeat(string(id), 1000))) FROM range(0, 1000000000, 1, 1)"
         self.assertEqual(0, self.deaths_by(sql, "OUT_OF_MEMORY|WORKERS_LOST|ExecutorLostFailure"), "An executor died")

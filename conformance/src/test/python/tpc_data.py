@@ -2,6 +2,7 @@
 
 import importlib.resources
 import sys
+import tempfile
 from pathlib import Path
 
 import duckdb
@@ -10,7 +11,8 @@ GENERATORS = {"tpcds": "dsdgen", "tpch": "dbgen"}
 
 benchmark, scale_factor, folder = sys.argv[1:]
 package = Path(importlib.resources.files(f"duckdb_extension_{benchmark}"))
-db = duckdb.connect()
+scratch = tempfile.TemporaryDirectory()
+db = duckdb.connect(f"{scratch.name}/tables.duckdb", config={"memory_limit": "4GB", "max_temp_directory_size": "2GB"})
 db.load_extension(str(next(package.rglob("*.duckdb_extension"))))
 db.execute(f"CALL {GENERATORS[benchmark]}(sf = {scale_factor})")
 if benchmark == "tpcds":

@@ -1,5 +1,6 @@
 """Gateways, each a process of its own, for the stock Python client. testing/run says how to start one."""
 
+import atexit
 import datetime
 import functools
 import json
@@ -27,9 +28,12 @@ ConnectSession.__del__ = lambda session: None
 
 
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """A socket that never listens keeps the port from other tests. A server that names the port can still use it."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    atexit.register(holder.close)
+    return holder.getsockname()[1]
 
 
 @functools.cache
@@ -105,7 +109,8 @@ class Gateway:
         return SparkSession.builder.remote(f"sc://127.0.0.1:{self.port}").create()
 
     def audit(self):
-        return [json.loads(line) for line in (self.folder / "audit.jsonl").read_text().splitlines()]
+        """Leaves out a line that is still being written."""
+        return [json.loads(line) for line in (self.folder / "audit.jsonl").read_bytes().split(b"\n")[:-1]]
 
 
 class SecureGateway(Gateway):

@@ -26,6 +26,7 @@ def await_running(session, query_id):
         pass
 
 
+@pytest.mark.timeout(300)
 def test_the_estimate_comes_before_and_the_report_after(gateway, ann):
     ann.sql("SET spark.hypercube.version = 1")
     estimate = json.loads(ann.sql("CALL explain(:sql)", {"sql": TRIANGLES}).first().estimate)
@@ -33,11 +34,23 @@ def test_the_estimate_comes_before_and_the_report_after(gateway, ann):
     report = json.loads(ann.sql("CALL report()").first().report)
     assert (report["status"], report["version"]) == ("complete", 1)
     assert report["estimated_rows"] == estimate["estimated_rows"] > 0
-    started, ended = [line for line in gateway.audit() if line.get("id") == report["id"]]
+    # A plain query's end is logged just after its client can see it.
+    while len(lines := [line for line in gateway.audit() if line.get("id") == report["id"]]) < 2:
+        time.sleep(0.02)
+    started, ended = lines
     assert (started["user"], started["version"], started["text"]) == ("ann", 1, TRIANGLES)
     assert ended["status"] == "complete"
     assert ended["first_estimated_rows"] == estimate["estimated_rows"]
     assert 'hypercube_queries_total{action="query",outcome="COMPLETE"}' in gateway.page("metrics")
+    assert {"hypercube_store_up 1", "hypercube_nights 0"} <= set(gateway.page("metrics").splitlines())
+
+
+def test_a_dataframe_is_asked_what_is_new_and_rings_are_drawn(admin, ann):
+    hunt = ann.sql("FROM rings(TABLE(edges), 'src', 'dst', through => array(5))").select("accounts")
+    assert ann.sql("SELECT * FROM since(TABLE({hunt}), :v)", {"v": 0}, hunt=hunt).count() == 3
+    assert ann.sql("SINCE VERSION 1 SELECT * FROM edges WHERE src > :least", {"least": 0}).count() == 0
+    drawing = ann.sql("CALL draw(:sql)", {"sql": "FROM paths(TABLE(edges), 'src', 'dst', 1, from => 5)"}).first()
+    assert '"accounts":["5","6"]' in drawing.html and drawing.notebook.startswith("<div><iframe sandbox")
 
 
 def test_rows_wait_until_their_estimate_is_announced(ann):

@@ -59,7 +59,8 @@ def test_an_analysts_endless_tasks_leave_the_night_its_cores(own_gateway):
     night = threads.submit(admin.sql, "CALL run('SELECT sum(id) FROM range(9)', analyst => 'bo')")
     assert wait([night], timeout=60).done, "The night is starved"
     assert json.loads(night.result().first().report)["result_rows"] == 1
-    assert "[LIMIT_REACHED]" in str(hog.exception())
+    assert not hog.done(), "The analyst's query is stopped, although it only had to lend its slots"
+    admin.sql("CALL revoke_user('greedy')")
 
 
 @pytest.mark.timeout(300)

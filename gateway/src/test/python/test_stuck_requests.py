@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from conftest import Gateway, running
-from known_issue import known_issue
 from pyspark.sql.connect import plan
 from pyspark.sql.connect.dataframe import DataFrame
 from pyspark.sql.connect.functions import col
@@ -61,7 +60,6 @@ def stacks_of(gateway):
     return subprocess.check_output([jstack, str(gateway.process.pid)])
 
 
-@known_issue("burst-of-planning-crowds-gateway", fails_with="plan at once")
 def test_an_analyst_plans_no_more_requests_at_once_than_they_may_run(gateway, add_user):
     """A burst that is large enough to defeat the limits would cripple the tests' machine, so this shows only what lets it in."""
     hasty, most = gateway.connect(add_user("twin_planner", ", queries => 1")), 0

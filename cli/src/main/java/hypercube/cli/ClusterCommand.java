@@ -7,6 +7,8 @@ import hypercube.cluster.local.LocalClusterOptions;
 import hypercube.cluster.report.ClusterStatus;
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.ClusterUsageException;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -83,11 +85,23 @@ final class ClusterCommand {
             }
             if (config == null && !wait && LocalCluster.at(home).isEmpty()) {
                 console.result(Map.of("ready", false, "processes", List.of()), "There is no cluster in " + home + ".");
-            } else if (config == null && !wait) {
-                show(local(home).status(), console);
+                failUnless(false);
             } else {
-                var cluster = new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config));
-                show(wait ? cluster.await(console::note).requireWhole() : cluster.status(), console);
+                var status = config == null && !wait ? local(home).status() : askNodes(console);
+                show(status, console);
+                failUnless(status.ready());
+            }
+        }
+
+        private ClusterStatus askNodes(Console console) throws InterruptedException {
+            var cluster = new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config));
+            return wait ? cluster.await(console::note).requireWhole() : cluster.status();
+        }
+
+        /** A program that polls with --json reads the field "ready". */
+        private void failUnless(boolean isReady) {
+            if (!isReady && !json) {
+                throw new CodedException(ErrorCode.CLUSTER_NOT_READY, "the cluster cannot run queries");
             }
         }
     }

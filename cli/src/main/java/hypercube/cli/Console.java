@@ -1,10 +1,10 @@
 package hypercube.cli;
 
 import hypercube.cli.terminal.ProgressLine;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -9,11 +9,11 @@ import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
-import hypercube.cli.night.BatchOptions;
 import hypercube.cli.night.BatchQuery;
-import hypercube.cli.night.BatchRunner;
-import hypercube.cli.night.BatchSummary;
+import hypercube.cli.night.NightClient;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.gateway.night.BatchOptions;
+import hypercube.gateway.night.BatchSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -109,9 +109,8 @@ final class DemoCommand extends ClientCommand {
             }
         }
         var out = new LocalResultFolder(folder.resolve("results"));
-        return new BatchRunner(
-                        BatchQuery.allIn(batch), out, BatchOptions.usualFor(version), gateways, console.progress())
-                .run();
+        gateways.readVersion(version);
+        return new NightClient(BatchQuery.allIn(batch), out, BatchOptions.usual(), gateways, console.progress()).run();
     }
 
     private String sql(String resource) throws IOException {

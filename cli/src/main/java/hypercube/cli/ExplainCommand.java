@@ -24,7 +24,7 @@ final class ExplainCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
-        String sql = query.sql();
+        String sql = options.asked(query.sql());
         options.applyTo(gateways);
         Row answer = gateways.withFailover(gateway -> {
             var run = QueryRequest.of(sql);

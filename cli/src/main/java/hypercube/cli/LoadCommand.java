@@ -5,9 +5,11 @@ import hypercube.cli.client.LoadReceipt;
 import hypercube.cli.client.LoadRequest;
 import hypercube.cli.client.LoadSourceArgument;
 import hypercube.cli.client.ProgressWatcher;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.LoadSpec;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,21 +27,38 @@ final class LoadCommand extends ClientCommand {
     boolean append;
 
     @Option(
-            names = "--key",
-            paramLabel = "TEXT",
-            description = "Repeating a load with the same key returns the first one's version.")
-    String key = UUID.randomUUID().toString();
+            names = "--evolve",
+            description = "With --append, allow new columns, which are NULL in older rows, and wider types.")
+    boolean evolve;
+
+    @CommandLine.Mixin
+    PublishOptions terms = new PublishOptions();
 
     @CommandLine.Mixin
     CsvArguments csv = new CsvArguments();
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) {
+        if (evolve && !append) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "--evolve is for --append. A load without it replaces the columns anyway.");
+        }
+        LoadSpec.Mode mode = evolve ? LoadSpec.Mode.EVOLVE : append ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE;
         LoadReceipt saved = new LoadRequest(
-                        sources.stream().map(LoadSourceArgument::parse).toList(), append, key, csv.options())
+                        sources.stream().map(LoadSourceArgument::parse).toList(), mode, terms.request(), csv.options())
                 .run(gateways, watcher);
         console.receipt(
-                Map.of("status", "complete", "version", saved.version(), "key", key, "tables", saved.tables()),
+                Map.of(
+                        "status",
+                        "complete",
+                        "version",
+                        saved.version(),
+                        "key",
+                        terms.request().key(),
+                        "repeated",
+                        saved.repeated(),
+                        "tables",
+                        saved.tables()),
                 saved.text());
     }
 }

@@ -1,9 +1,9 @@
 package hypercube.cli;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -26,13 +26,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "1:Failed; nothing was published for what failed",
             "2:Bad input: SQL, file, option or credentials",
             "3:Refused for now, such as too few workers; try later",
-            "4:A load's outcome is unknown; repeat it with the same key"
+            "4:A load's or a change's outcome is unknown; repeat it with the same key"
         },
         subcommands = {
             DemoCommand.class,
             GenerateCommand.class,
             LoadCommand.class,
             VersionsCommand.class,
+            RollbackCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ExplainCommand.class,
             QueryCommand.class,
             PlanCommand.class,

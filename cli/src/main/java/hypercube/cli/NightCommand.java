@@ -1,20 +1,24 @@
 package hypercube.cli;
 
+import com.google.common.primitives.Booleans;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.ResultDestination;
 import hypercube.cli.night.BatchExplanation;
-import hypercube.cli.night.BatchOptions;
 import hypercube.cli.night.BatchQuery;
-import hypercube.cli.night.BatchRunner;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.cli.night.NightClient;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.night.BatchOptions;
+import hypercube.gateway.night.BatchSummary;
+import hypercube.gateway.result.ResultFormat;
+import hypercube.store.disk.LocationParser;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -30,7 +34,10 @@ import picocli.CommandLine.TypeConversionException;
             "Run again after an interruption, it keeps the version and does only what is missing."
         })
 final class NightCommand extends ClientCommand {
-    @Parameters(paramLabel = "DIR", description = "The batch. Each first-level folder is one analyst's.")
+    @Parameters(
+            paramLabel = "DIR",
+            arity = "0..1",
+            description = "The batch. Each first-level folder is one analyst's. Only --cancel can do without.")
     Path batch;
 
     @Option(
@@ -47,18 +54,31 @@ final class NightCommand extends ClientCommand {
     boolean explain;
 
     @Option(
+            names = "--detach",
+            description =
+                    "Return once the cluster has accepted the night, which then needs no client. --out must be a URL. "
+                            + "The same command without this follows the night to its end.")
+    boolean detach;
+
+    @Option(names = "--cancel", description = "Stop the night that is running at the URL in --out. Its results stay.")
+    boolean cancel;
+
+    @Option(
             names = "--deadline",
             paramLabel = "06:00",
             converter = TimeOfDay.class,
             description = "The local time to hold the forecast against. A late night still runs to its end.")
     LocalTime deadline;
 
+    @Option(names = "--format", description = "Write the results as parquet (the default) or csv.")
+    ResultFormat format = ResultFormat.PARQUET;
+
     @Mixin
     QueryOptions options;
 
     // It makes each query's figures its own, and no gain in speed was measured. It is off because equal queries would
-    // run twice, and a night of 200 took 54 s and not 53 (docs/performance.md). Turn it on to measure single queries.
-    // See journal/equal-queries.md and journal/reduce-then-join.md.
+    // run twice, and a night of 200 took 54 s and not 53 (journal/earlier-figures.md). Turn it on to measure single
+    // queries. See journal/equal-queries.md and journal/reduce-then-join.md.
     @Option(
             names = "--no-share",
             description = "Let each query do all of its own work, even if another is equal or similar.")
@@ -92,27 +112,39 @@ final class NightCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
-        var terms = new BatchOptions(
-                options.chosenVersion(),
-                options.settings,
-                Optional.ofNullable(deadline),
-                options.pairwise,
-                options.reduces(),
-                !noShare,
-                Optional.ofNullable(parallel),
-                Duration.ofSeconds(patienceSeconds));
-        if (explain) {
+        options.writeAs(format);
+        var terms = BatchOptions.of(
+                options.allSettings(), Optional.ofNullable(deadline), !noShare, parallel, patienceSeconds);
+        if (Booleans.countTrue(explain, detach, cancel) > 1) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "Give only one of --explain, --detach and --cancel.");
+        } else if (batch == null && !cancel) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "A night needs DIR, the folder of its queries.");
+        } else if (explain) {
             explain(terms, console, gateways, watcher);
         } else if (out == null) {
             throw new CodedException(ErrorCode.BAD_OPTION, "A night needs --out DIR for its results.");
+        } else if ((detach || cancel) && (gateways.isEmbedded() || !LocationParser.isUrl(out))) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "%s needs a cluster, and a URL as --out. Any other night ends with its client."
+                            .formatted(detach ? "--detach" : "--cancel"));
+        } else if (cancel) {
+            var summary = NightClient.cancel(out, gateways);
+            console.receipt(summary, "The night has stopped. " + summary.text());
         } else {
             run(terms, console, gateways);
         }
     }
 
+    private List<BatchQuery> queries() throws IOException {
+        return BatchQuery.allIn(batch).stream()
+                .map(query -> query.askedAs(options::asked))
+                .toList();
+    }
+
     private void explain(BatchOptions terms, Console console, FailoverSession gateways, ProgressWatcher watcher)
             throws IOException {
-        var queries = BatchQuery.allIn(batch);
+        var queries = queries();
         options.applyTo(gateways);
         var plan = BatchExplanation.of(queries, terms, gateways, watcher);
         console.result(plan.fields(), plan.text());
@@ -122,9 +154,16 @@ final class NightCommand extends ClientCommand {
     }
 
     private void run(BatchOptions terms, Console console, FailoverSession gateways) throws IOException {
-        var night = new BatchRunner(
-                BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());
+        var night = new NightClient(queries(), ResultDestination.of(out), terms, gateways, console.progress());
         options.applyTo(gateways);
+        if (detach) {
+            var begun = night.detach();
+            console.receipt(
+                    begun,
+                    "The cluster has accepted %,d queries on version %d. Run this without --detach to follow them, or read %s/%s."
+                            .formatted(begun.queries().size(), begun.version(), out, BatchSummary.FILE));
+            return;
+        }
         var summary = night.run();
         console.receipt(summary, summary.text());
         if (summary.error() != null) {

@@ -1,8 +1,8 @@
 package hypercube.cli;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.core.plan.SizeOnlyPlanner;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine;

@@ -11,11 +11,13 @@ import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.QueryRequest;
 import hypercube.cli.client.ResultDestination;
 import hypercube.cli.client.StagingFolder;
+import hypercube.cli.shell.ShellInterpreter;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.gateway.result.ResultFormat;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,13 +28,18 @@ import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@CommandLine.Command(name = "query", description = "Run a query. Its estimate is printed before any row moves.")
+@CommandLine.Command(
+        name = "query",
+        description = "Run a query, or a statement such as DELETE. The estimate is printed before any row moves.")
 final class QueryCommand extends ClientCommand {
     @Mixin
     SqlArgument query;
 
     @Mixin
     QueryOptions options;
+
+    @Mixin
+    PublishOptions terms = new PublishOptions();
 
     @Option(
             names = "--out",
@@ -48,7 +55,9 @@ final class QueryCommand extends ClientCommand {
             description = "Run K times in one engine, reusing no statistics, tile or result.")
     int repeat = 1;
 
-    @Option(names = "--format", description = "Without --out, print the rows as table (the default), csv or json.")
+    @Option(
+            names = "--format",
+            description = "Print the rows as table (the default), csv or json. With --out, csv writes CSV files.")
     ResultTable.OutputFormat format = ResultTable.OutputFormat.TABLE;
 
     @Option(
@@ -62,12 +71,21 @@ final class QueryCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
-        String sql = query.sql();
-        if (out != null && format != ResultTable.OutputFormat.TABLE) {
+        String sql = options.asked(query.sql());
+        if (ShellInterpreter.mayChangeTables(sql)) {
+            change(sql, console, gateways, watcher);
+            return;
+        } else if (terms.areGiven()) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "--key and --if-version are for a statement that changes a table.");
+        }
+        if (out != null && format == ResultTable.OutputFormat.JSON) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION,
-                    "--out writes Parquet, and --format is only for printed rows. Leave one of them out.");
+                    "--out writes Parquet or CSV, and --format json is only for printed rows. Leave one of them out.");
         }
+        options.writeAs(
+                out != null && format == ResultTable.OutputFormat.CSV ? ResultFormat.CSV : ResultFormat.PARQUET);
         if (out != null && ResultDestination.of(out) instanceof LocalResultFolder folder) {
             StagingFolder.requireFree(folder.path());
         }
@@ -88,6 +106,16 @@ final class QueryCommand extends ClientCommand {
             var report = publish(sql, ResultDestination.of(out), gateways, watcher);
             console.receipt(report, PreviewReply.summary(report) + " The result is in " + out + ".");
         }
+    }
+
+    private void change(String sql, Console console, FailoverSession gateways, ProgressWatcher watcher) {
+        if (out != null || repeat > 1) {
+            throw new CodedException(
+                    ErrorCode.BAD_SQL,
+                    "--out and --repeat need one query, such as a SELECT, but were given a command.");
+        }
+        options.applyTo(gateways);
+        terms.publish("change", Map.of("sql", sql), console, gateways, watcher);
     }
 
     private PreviewReply preview(String sql, FailoverSession gateways, ProgressWatcher watcher) {

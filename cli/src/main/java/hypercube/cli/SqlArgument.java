@@ -1,9 +1,9 @@
 package hypercube.cli;
 
 import hypercube.cli.client.SqlFile;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -36,7 +36,7 @@ class AwkwardNightsTest {
             night.await(() -> terminal.has("out/ada/good") || clock.elapsed().toSeconds() >= 20);
             assertTrue(terminal.has("out/ada/good"), "The good query has no result");
         } finally {
-            night.process().destroyForcibly().waitFor();
+            terminal.killNight(night, "out");
         }
     }
 

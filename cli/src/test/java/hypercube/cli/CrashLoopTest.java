@@ -70,6 +70,7 @@ class CrashLoopTest {
             String message = error.get("message").asText();
             assertTrue(message.contains(who) && message.contains(why), message);
             assertFalse(terminal.json("cluster", "status").get("ready").asBoolean());
+            terminal.run("cluster", "status").with(3);
         } finally {
             terminal.json("cluster", "down");
         }

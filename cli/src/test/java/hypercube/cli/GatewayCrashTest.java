@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.MoreCollectors;
 import hypercube.cluster.report.HttpRequests;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,26 +53,34 @@ class GatewayCrashTest {
 
     @Test
     void aDeadlockedGatewayIsUnreadyDumpsItsStateAndIsRestarted() throws Exception {
+        // The query waits until the pipe has a writer.
+        Path pipe = folder.resolve("pipe");
+        terminal.startProgram(List.of("mkfifo", pipe.toString())).end().with(0);
+        String held =
+                "SELECT id + 41 AS answer FROM range(1, 2, 1, 1) WHERE reflect('scala.io.Source', 'fromFile', '%s', 'UTF-8') <> ''"
+                        .formatted(pipe);
         var client = terminal.start("shell", "--format=csv");
         try (var script = client.process().outputWriter()) {
-            script.write("CREATE TEMP VIEW v AS SELECT 7 AS n;\n%s;\nSELECT n FROM v;\n".formatted(SLOW.formatted(41)));
+            script.write("CREATE TEMP VIEW v AS SELECT 7 AS n;\n%s;\nSELECT n FROM v;\n".formatted(held));
         }
         client.await(() -> gateways(cluster).anyMatch(GatewayCrashTest::runsAQuery));
         JsonNode busy =
                 gateways(cluster).filter(GatewayCrashTest::runsAQuery).findAny().orElseThrow();
         DeadlockAgent.loadInto(busy.get("pid").asLong(), folder);
 
-        client.await(() -> page(busy, "ready").equals("threads are deadlocked"));
-        assertEquals(
-                List.of("answer", "42", "n", "7"),
-                client.end().with(0).out().lines().toList());
+        var writer = new RandomAccessFile(pipe.toFile(), "rw");
+        try (writer) {
+            client.await(() -> page(busy, "ready").equals("threads are deadlocked"));
+            assertEquals(
+                    List.of("answer", "42", "n", "7"),
+                    client.end().with(0).out().lines().toList());
+        }
 
         try (var logs = Files.list(Path.of(busy.get("dir").asText()).resolveSibling("logs"))) {
             String dump = Files.readString(logs.filter(file -> file.toString().contains("gateway-stall-"))
                     .collect(MoreCollectors.onlyElement()));
             for (String part :
-                    new String[] {"owned by \"other-way\"", SLOW.formatted(41), "on 2 cores", "dag-scheduler-event-loop"
-                    }) {
+                    new String[] {"owned by \"other-way\"", held, "on 2 cores", "dag-scheduler-event-loop"}) {
                 assertTrue(dump.contains(part), part);
             }
         }
@@ -79,7 +88,7 @@ class GatewayCrashTest {
     }
 
     @Test
-    void aFatalQueryOfANightCrashesOneGatewayAndTheOthersAreAnswered() throws Exception {
+    void aFatalQueryOfANightCausesTwoCrashesAndTheOthersAreAnswered() throws Exception {
         terminal.write("t.csv", "id\n1\n");
         terminal.json("load", "t=t.csv");
         terminal.write("batch/fatal.sql", FATAL);
@@ -100,7 +109,15 @@ class GatewayCrashTest {
         assertTrue(night.toString().contains("QUERY_SUSPECTED"), "No query was a suspect");
 
         assertTrue(terminal.run("query", FATAL).with(1).err().contains("met a fatal error of the JVM"));
-        assertEquals(1, survivors());
+        terminal.json("cluster", "status", "--wait");
+        for (JsonNode gateway : gateways(cluster).toList()) {
+            try (var files = Files.list(Path.of(gateway.get("dir").asText()).getParent())) {
+                assertEquals(
+                        1,
+                        files.filter(file -> file.toString().contains("hs_err_pid"))
+                                .count());
+            }
+        }
     }
 
     /** How many of the first gateways still run, once the cluster is whole again. */

@@ -1,10 +1,14 @@
 package hypercube.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.cluster.local.LocalCluster;
+import com.google.common.collect.MoreCollectors;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,69 +20,155 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.spark.sql.Row;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Two gateways of a real cluster, and its three executors. */
+/** The active gateway of a real cluster, its standby, and three executors. */
 @Tag("slow")
+@Execution(ExecutionMode.SAME_THREAD)
 class GatewaysTest {
     private static final String ENDLESS = "SELECT sum(hash(id)) FROM range(1000000000000000)";
+    private static final HttpRequests HTTP = new HttpRequests(Duration.ofMinutes(1), Map.of());
 
     /** Only a guard against hanging, on the slowest machine. */
     private static final Duration LIMIT = Duration.ofMinutes(5);
 
+    private static Terminal terminal;
+
+    private JsonNode active;
+    private JsonNode standby;
+
+    @BeforeAll
+    static void up(@TempDir Path folder) throws Exception {
+        terminal = new Terminal(folder);
+        terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");
+    }
+
+    @AfterAll
+    static void down() throws Exception {
+        terminal.json("cluster", "down");
+    }
+
+    @BeforeEach
+    void findTheGateways() throws Exception {
+        terminal.json("cluster", "status", "--wait");
+        active = only("gateway", true);
+        standby = only("gateway", false);
+        await(() -> gauge(active, "executors") == 3);
+    }
+
     @Test
-    void executorsGoWhereTheQueriesAre(@TempDir Path folder) throws Exception {
-        var terminal = new Terminal(folder);
-        try {
-            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");
-            List<String> urls =
-                    LocalCluster.at(folder.resolve(".hypercube")).orElseThrow().gatewayUrls();
-            SparkSession first = SessionFactory.remote(urls.get(0));
-            SparkSession second = SessionFactory.remote(urls.get(1));
+    void bothGatewaysAnswerAndNoExecutorMoves() throws Exception {
+        List<Long> executors = executors();
+        var throughStandby = SessionFactory.remote(url(standby));
+        throughStandby.sql("CREATE TEMP VIEW wide AS SELECT id, repeat('x', 1000) AS text FROM range(50000)");
+        queryDuring(() -> {
+            assertEquals(50_000, throughStandby.table("wide").collectAsList().size());
+            return null;
+        });
+        assertEquals(ErrorCode.BAD_SQL, failure(throughStandby, "SELECT * FROM absent"));
+        assertEquals(executors, executors());
+        assertEquals(0, gauge(standby, "executors"));
+    }
 
-            queryUntil(List.of(second), () -> executors(second) == 3 && executors(first) == 0);
-            queryUntil(List.of(first, second), () -> executors(first) * executors(second) == 2);
-            queryUntil(List.of(first), () -> executors(first) == 3 && executors(second) == 0);
+    @Test
+    void aQueryAtOneGatewayIsSeenAndCancelledThroughTheOther() throws Exception {
+        var client = terminal.start("query", ENDLESS, "--connect", url(active));
+        await(() -> gauge(active, "queries_running") == 1);
+        var throughStandby = SessionFactory.remote(url(standby));
+        assertTrue(throughStandby.sql("CALL gateway()").first().<Boolean>getAs("forwarded"));
+        String id = SessionFactory.call(throughStandby, "CALL queries()", Map.of())
+                .get(0)
+                .getAs("id");
+        SessionFactory.call(throughStandby, "CALL cancel(id => :id)", Map.of("id", id));
+        client.end().with(1);
+        await(() -> gauge(active, "queries_running") == 0);
+    }
 
-            var client = terminal.start("query", ENDLESS, "--connect", urls.get(0));
-            await(() -> gateway(first).<Integer>getAs("running") == 1);
+    @Test
+    void aQueryEndsWithItsClientAtEitherGateway() throws Exception {
+        for (JsonNode gateway : List.of(active, standby)) {
+            var client = terminal.start("query", ENDLESS, "--connect", url(gateway));
+            await(() -> gauge(active, "queries_running") == 1);
             client.process().destroyForcibly();
-            await(() -> gateway(first).<Integer>getAs("running") == 0);
-
-            var stranded = terminal.start("query", ENDLESS, "--connect", urls.get(0));
-            await(() -> gateway(first).<Integer>getAs("running") == 1);
-            // Gateways hear of each other five times a second.
-            Thread.sleep(2000);
-            kill(urls.get(0), cluster);
-            stranded.process().destroyForcibly();
-            // No query has asked for them.
-            await(() -> executors(second) == 3);
-        } finally {
-            terminal.json("cluster", "down");
+            await(() -> gauge(active, "queries_running") == 0);
         }
     }
 
-    /** Keeps each of the gateways busy, and checks every answer. */
-    private static void queryUntil(List<SparkSession> busy, Callable<Boolean> condition) throws Exception {
+    @Test
+    void theStandbyTakesOverUnaskedFromAGatewayThatIsKilled() throws Exception {
+        assertTakesOverAfter("-KILL");
+    }
+
+    /** Its supervisor is frozen too, or that would in the end kill it, and so hide a master that drops nobody. */
+    @Test
+    void theStandbyTakesOverUnaskedFromAGatewayThatIsFrozen() throws Exception {
+        JsonNode supervisor = processes("node")
+                .filter(node -> node.get("machine").equals(active.get("machine")))
+                .collect(MoreCollectors.onlyElement());
+        signal("-STOP", supervisor);
+        try {
+            assertTakesOverAfter("-STOP");
+        } finally {
+            signal("-CONT", active);
+            signal("-CONT", supervisor);
+        }
+        await(() -> ProcessHandle.of(active.get("pid").asLong()).isEmpty());
+        assertEquals(3, gauge(standby, "executors"));
+    }
+
+    @Test
+    void losingZooKeepersLeaderDeposesNobodyAndFailsNoQuery() throws Exception {
+        JsonNode leader = only("zookeeper", true);
+        queryDuring(() -> {
+            signal("-STOP", leader);
+            try {
+                // Longer than any session of ZooKeeper's lasts, and than its election takes.
+                Thread.sleep(15_000);
+            } finally {
+                signal("-CONT", leader);
+            }
+            return null;
+        });
+        assertEquals(1, gauge(active, "active"));
+        assertEquals(0, gauge(standby, "active"));
+    }
+
+    private void assertTakesOverAfter(String blow) throws Exception {
+        var old = SessionFactory.remote(url(standby));
+        old.sql("SET spark.sql.session.timeZone=Asia/Tokyo");
+        signal(blow, active);
+        await(() -> gauge(standby, "executors") == 3);
+        assertEquals(
+                ErrorCode.GATEWAY_UNAVAILABLE,
+                failure(old, "SELECT current_timezone()"),
+                "A session went on without its settings");
+        assertSums(SessionFactory.remote(url(standby)));
+    }
+
+    /** Keeps both gateways busy, and checks every answer. */
+    private void queryDuring(Callable<?> event) throws Exception {
         var done = new AtomicBoolean();
         ExecutorService threads = Executors.newCachedThreadPool();
-        var clients = busy.stream()
+        var clients = Stream.of(active, standby)
+                .map(gateway -> SessionFactory.remote(url(gateway)))
                 .map(session -> threads.submit(() -> {
                     do {
-                        assertEquals(
-                                4950,
-                                session.sql("SELECT sum(id) FROM range(100)")
-                                        .first()
-                                        .getLong(0));
+                        assertSums(session);
                     } while (!done.get());
                 }))
                 .toList();
         try {
-            await(() -> condition.call() || clients.stream().anyMatch(Future::isDone));
+            event.call();
         } finally {
             done.set(true);
             threads.shutdown();
@@ -88,21 +178,51 @@ class GatewaysTest {
         }
     }
 
-    private static void kill(String url, JsonNode cluster) {
-        for (JsonNode process : cluster.get("processes")) {
-            if (process.get("role").asText().equals("gateway")
-                    && url.contains(process.get("address").asText() + ":")) {
-                ProcessHandle.of(process.get("pid").asLong()).orElseThrow().destroyForcibly();
-            }
-        }
+    private static void assertSums(SparkSession session) {
+        assertEquals(4950, session.sql("SELECT sum(id) FROM range(100)").first().getLong(0));
     }
 
-    private static int executors(SparkSession session) {
-        return gateway(session).getAs("executors");
+    private static ErrorCode failure(SparkSession session, String sql) {
+        return CodedFailure.of(
+                        assertThrows(Exception.class, () -> session.sql(sql).collect()))
+                .code();
     }
 
-    private static Row gateway(SparkSession session) {
-        return SessionFactory.call(session, "CALL gateway()", Map.of()).get(0);
+    private static void signal(String signal, JsonNode process) throws Exception {
+        terminal.startProgram(List.of("kill", signal, process.get("pid").asText()))
+                .end()
+                .with(0);
+    }
+
+    private static Stream<JsonNode> processes(String role) throws Exception {
+        return terminal.json("cluster", "status")
+                .get("processes")
+                .valueStream()
+                .filter(process -> process.get("role").asText().equals(role));
+    }
+
+    private static JsonNode only(String role, boolean leader) throws Exception {
+        return processes(role)
+                .filter(process -> process.get("leader").asBoolean() == leader)
+                .collect(MoreCollectors.onlyElement());
+    }
+
+    private static List<Long> executors() throws Exception {
+        return processes("executor")
+                .map(process -> process.get("pid").asLong())
+                .sorted()
+                .toList();
+    }
+
+    private static String url(JsonNode gateway) {
+        return "sc://" + gateway.get("address").asText() + ":15002";
+    }
+
+    private static int gauge(JsonNode gateway, String name) throws Exception {
+        var page = new String(HTTP.send("GET", gateway.get("address").asText() + ":15003/metrics"));
+        var line = Pattern.compile("(?m)^hypercube_" + name + " (\\d+)").matcher(page);
+        assertTrue(line.find(), page);
+        return Integer.parseInt(line.group(1));
     }
 
     private static void await(Callable<Boolean> condition) throws Exception {

@@ -48,6 +48,33 @@ class NightExplainTest {
     }
 
     @Test
+    void aJoinThatMultipliesAHubsRowsIsWarnedOf() throws Exception {
+        var rows = new StringBuilder("payer,payee,at\n");
+        for (int row = 0; row < 40_000; row++) {
+            rows.append("%d,%d,%d\n".formatted(row, row % 2 == 0 ? -1 : row + 1, row));
+        }
+        terminal.write("payments.csv", rows.toString());
+        terminal.json("load", "payments=payments.csv");
+        var fan =
+                "SELECT sum(hash(a.at, b.at, c.at)) FROM payments a JOIN payments b USING (payee) JOIN payments c USING (payee)";
+        terminal.write("batch/cyd/fan.sql", fan);
+        terminal.write("batch/cyd/without-hub.sql", fan + " WHERE payee > 0");
+        terminal.write(
+                "batch/cyd/bounded.sql", fan + " WHERE b.at - a.at BETWEEN 0 AND 9 AND c.at - b.at BETWEEN 0 AND 9");
+
+        var runaways = terminal.json("night", "batch", "--explain").get("runaways");
+        assertEquals(1, runaways.size(), runaways.toString());
+        assertEquals(8e12, runaways.get("cyd/fan").asDouble(), 7e12);
+
+        var night = terminal.run("night", "batch", "--out", "out", "--timeout", "20s")
+                .with(1);
+        assertTrue(night.out().contains("cyd/fan."), night.out());
+        assertEquals(
+                "[\"cyd/fan\"]", terminal.read("out/night.json").get("runaways").toString());
+        assertEquals(4, terminal.read("out/night.json").get("complete").asInt());
+    }
+
+    @Test
     void aBadQueryIsNamedAndTheOthersArePlanned() throws Exception {
         terminal.write("batch/cyd/typo.sql", "SELECT * FROM edgs");
         terminal.write("secret", "classified");

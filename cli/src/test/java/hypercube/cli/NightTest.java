@@ -45,9 +45,12 @@ class NightTest {
         terminal.json("load", "edges=edges");
         var night = terminal.start("night", "batch", "--out", "out", "--parallel", "2");
         night.await(() -> published().size() >= 5);
-        night.process().destroyForcibly().waitFor();
+        terminal.killNight(night, "out");
         var before = published();
         assertTrue(before.size() < QUERIES, "The kill came too late.");
+        assertEquals("failed", terminal.read("out/night.json").get("status").asText());
+        assertEquals(
+                "CANCELLED", terminal.read("out/night.json").at("/error/code").asText());
 
         terminal.json("load", "--append", "edges=edges");
         var resumed = terminal.run("night", "batch", "--out", "out", "--deadline", "06:00", "--json");

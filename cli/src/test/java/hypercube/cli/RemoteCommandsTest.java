@@ -2,12 +2,14 @@ package hypercube.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.cli.client.BackgroundThreads;
 import hypercube.cli.client.GatewayProcess;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.result.ResultParts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RemoteCommandsTest {
     private static final String RUN = "CALL run(";
+    private static final String NIGHT = "CALL night(";
 
     private static GatewayProcess gateway;
 
@@ -54,6 +57,75 @@ class RemoteCommandsTest {
         }
         assertEquals(0, run("query", "FROM once", "--out", folder.resolve("out")));
         assertEquals(1, read("out/_report.json").get("result_rows").asLong());
+    }
+
+    @Test
+    void soIsAChange() throws Exception {
+        load("counter", "n\n0\n");
+        try (var link = link().before("change(", FaultyLink.HeldRequest::damageTheReply)) {
+            assertEquals(0, through(link, "query", "UPDATE counter SET n = n + :step", "--param", "step=2"));
+        }
+        assertEquals(0, run("query", "FROM counter", "--format", "csv", "--out", folder.resolve("out")));
+        assertEquals("n\n2\n", Files.readString(folder.resolve("out/part-00000.csv")));
+    }
+
+    @Test
+    void aNightWritesCsvInWhichTextStaysTextAndHeedsItsParameters() throws Exception {
+        String sql = "SELECT :text AS `=a`, '007' b, '' c, NULL d, -1.50 e, 'x,\"y\"' f, DATE '2026-03-01' g FROM t";
+        write("batch/ann/a.sql", sql);
+        write("batch/bob/a.sql", sql);
+        assertEquals(0, night("out", "--format", "csv", "--param", "text==`1`+'${x}'"));
+        for (String analyst : List.of("ann", "bob")) {
+            assertEquals(
+                    "'=a,b,c,d,e,f,g\n'=`1`+'${x}','007,\"\",,-1.50,\"x,\"\"y\"\"\",2026-03-01\n",
+                    Files.readString(folder.resolve("out/" + analyst + "/a/part-00000.csv")));
+        }
+        assertNotEquals(0, night("out", "--format", "csv", "--param", "text=other"));
+    }
+
+    @Test
+    void aLargeResultIsCsvInOrder() throws Exception {
+        assertEquals(
+                0,
+                run(
+                        "query",
+                        "SELECT id FROM range(0, 2000000, 1, 2)",
+                        "--format",
+                        "csv",
+                        "--out",
+                        folder.resolve("out")));
+        long next = 0;
+        JsonNode report = read("out/_report.json");
+        for (int part = 0; part <= report.get("parts").asInt(); part++) {
+            List<String> lines = Files.readAllLines(folder.resolve("out/" + ResultParts.name(report, part)));
+            assertEquals("id", lines.get(0));
+            for (String line : lines.subList(1, lines.size())) {
+                assertEquals(next++, Long.parseLong(line));
+            }
+        }
+        assertEquals(List.of(2, 2_000_000L), List.of(report.get("parts").asInt(), next));
+    }
+
+    @Test
+    void aBackupIsDownloadedAndRestoredIntoAFolderWhoseShellReadsAndWritesFiles() throws Exception {
+        assertEquals(
+                0, run("query", "CREATE TABLE noise AS SELECT id, xxhash64(id) AS x FROM range(0, 1200000, 1, 1)"));
+        assertEquals(0, run("backup", "--out", folder.resolve("copy")));
+        assertEquals(2, run("backup", "--out", folder.resolve("copy")));
+        assertEquals(0, run("query", "DROP TABLE noise"));
+        assertEquals(2, run("restore", folder.resolve("copy")));
+        var terminal = new Terminal(folder);
+        terminal.json("restore", "copy");
+        write(
+                "my script.sql",
+                "DELETE FROM noise WHERE id >= 1199990;\n.output sums.csv\nSELECT count(x) AS n FROM noise;");
+        String script = ".read my script.sql\n.output\nSELECT 1 AS one;\nDELETE FROM nosuch;";
+        var shell = terminal.startProgram(List.of(
+                        "sh", "-c", "echo \"$1\" | \"$0\" shell --format csv", Terminal.ROOT + "/hypercube", script))
+                .end()
+                .with(2);
+        assertEquals("one\n1\n", shell.out());
+        assertEquals("n\n1199990\n", Files.readString(folder.resolve("sums.csv")));
     }
 
     @Test
@@ -113,7 +185,7 @@ class RemoteCommandsTest {
     void aNightAdoptsAtOnceWhatARunPublishedWithADamagedReply() throws Exception {
         write("batch/q.sql", "SELECT 1");
         var out = folder.resolve("out").toUri();
-        try (var link = link().before(RUN, FaultyLink.HeldRequest::damageTheReply)) {
+        try (var link = link().before(NIGHT, FaultyLink.HeldRequest::damageTheReply)) {
             assertEquals(0, through(link, "night", folder.resolve("batch"), "--out", out));
         }
         assertEquals(1, read("out/night.json").at("/queries/0/attempts").asInt());
@@ -121,9 +193,9 @@ class RemoteCommandsTest {
 
     @Test
     void aResumedNightSweepsOnlyItsOwnDrafts() throws Exception {
-        write("batch/q.sql", "SELECT 1");
+        write("batch/q.sql", "SELECT id, hash(id) FROM range(1000000)");
         var leftBehind = new Path[1];
-        try (var link = link().before(RUN, held -> leftBehind[0] = draftIn("out"))) {
+        try (var link = link().before("CALL release(", held -> leftBehind[0] = draftIn("out"))) {
             assertEquals(0, through(link, "night", folder.resolve("batch"), "--out", folder.resolve("out")));
         }
         try (var link = link().before(RUN, held -> {
@@ -181,7 +253,7 @@ class RemoteCommandsTest {
         write("first/ann.sql", "FROM t");
         write("second/bob.sql", "FROM t");
         var out = folder.resolve("out").toUri();
-        try (var link = link().before("CALL save(", held -> {
+        try (var link = link().before(NIGHT, held -> {
             load("between", "x\n1\n");
             assertEquals(0, run("night", folder.resolve("second"), "--out", out));
         })) {
@@ -208,10 +280,10 @@ class RemoteCommandsTest {
 
     @Test
     void aQueryThatHasGoneBadFailsAloneAfterAFailover() throws Exception {
-        write("batch/a.sql", "FROM t");
+        write("batch/a.sql", "SELECT id, hash(id) FROM range(1000000)");
         Path watchlist = write("watchlist.csv", "1\n");
-        write("batch/z.sql", "FROM csv.`%s`".formatted(watchlist));
-        try (var link = link().before(RUN, held -> {
+        write("batch/z.sql", "SELECT *, hash(id) FROM csv.`%s`, range(1000000)".formatted(watchlist));
+        try (var link = link().before("CALL fetch(", held -> {
             Files.delete(watchlist);
             held.cutOffTheClient();
         })) {

@@ -3,7 +3,7 @@ package hypercube.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;

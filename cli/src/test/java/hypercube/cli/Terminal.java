@@ -86,6 +86,16 @@ record Terminal(Path folder) {
         return run(all.toArray(String[]::new)).with(0).json();
     }
 
+    /** Returns once the night's log has been ended, after which nothing writes to its folder. */
+    void killNight(Running night, String out) throws Exception {
+        night.process().destroyForcibly().waitFor();
+        var limit = Instant.now().plus(LIMIT);
+        while (read(out + "/night.json").get("status").asText().equals("running")) {
+            assertTrue(Instant.now().isBefore(limit), "The killed night still says that it runs");
+            Thread.sleep(20);
+        }
+    }
+
     void write(String file, String text) throws IOException {
         Files.createDirectories(folder.resolve(file).getParent());
         Files.writeString(folder.resolve(file), text);

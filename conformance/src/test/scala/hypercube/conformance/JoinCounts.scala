@@ -10,6 +10,8 @@ import org.apache.spark.sql.SparkSession
 private final class JoinCounts {
   private var statements = 0
   private var statementsInCube = 0
+  private var statementsOnVectors = 0
+  private var statementsWithRowOperators = 0
   private var blocks = 0
   private var leftToSpark = Vector.empty[String]
 
@@ -21,6 +23,8 @@ private final class JoinCounts {
         synchronized {
           statements += 1
           statementsInCube += report.blocks.size.min(1)
+          statementsOnVectors += report.operators.vectorOperators.min(1)
+          statementsWithRowOperators += report.operators.rowOperators.size.min(1)
           blocks += report.blocks.size
           leftToSpark ++= report.estimate.fallbacks.asScala
         }
@@ -34,7 +38,8 @@ private final class JoinCounts {
 
   override def toString: String = synchronized {
     val reasons = innerJoinsLeft.groupBy(join => join.substring(join.lastIndexOf(": ") + 2))
-    s"$statementsInCube of $statements statements ran $blocks blocks in the cube. Spark ran ${innerJoinsLeft.size} inner " +
+    s"$statementsOnVectors statements used vector operators, and $statementsWithRowOperators had an operator that lacks one. " +
+      s"$statementsInCube of $statements statements ran $blocks blocks in the cube. Spark ran ${innerJoinsLeft.size} inner " +
       s"joins and ${leftToSpark.size - innerJoinsLeft.size} others." +
       reasons.map { case (reason, joins) => s"\n  ${joins.size}: $reason" }.mkString
   }

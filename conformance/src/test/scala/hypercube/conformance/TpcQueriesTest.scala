@@ -27,7 +27,10 @@ class TpcQueriesTest {
   private val python = new PythonEnvironment(
     "duckdb-venv",
     Seq("duckdb", "duckdb-extension-tpcds", "duckdb-extension-tpch").map(_ + "==1.5.5"): _*)
-  private val cluster = TestCluster.withExecutors(new SparkConf().set("spark.sql.shuffle.partitions", "6"))
+  private val cluster = TestCluster.withExecutors(
+    new SparkConf()
+      .set("spark.sql.shuffle.partitions", "6")
+      .set("spark.hypercube.yieldBytes", sys.props.getOrElse("spark.hypercube.yieldBytes", "0")))
 
   @AfterAll
   def stop(): Unit = cluster.close()

@@ -4,7 +4,7 @@ import java.util.Optional;
 
 /** How a gateway's process ends, as its supervisor sees it. */
 public final class GatewayExitCode {
-    /** It could not start, or its driver has stopped, as when the master has dismissed it. */
+    /** It could not start, its driver has stopped, or another gateway has taken over. */
     public static final int STOPPED = 1;
 
     public static final int STALLED = 70;

@@ -16,17 +16,19 @@ import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStreamBuilder;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Options.CreateFileOptionKeys;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
-/** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
+/** The files that a gateway keeps beside the store's, on HDFS or a local disk, and results in S3. Works on executors too. */
 public final class GatewayFiles {
     private static final int MAX_NAME_BYTES = 240;
     private static final int TAIL_BYTES_IN_MEMORY = 1 << 20;
@@ -120,6 +122,10 @@ public final class GatewayFiles {
 
     /** Readers see the old text or the new one, whole. */
     public static void replace(Path file, String text) throws IOException {
+        if (LocationParser.isObjectStore(file)) {
+            put(file, text.getBytes(StandardCharsets.UTF_8), true);
+            return;
+        }
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
         FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
@@ -128,6 +134,10 @@ public final class GatewayFiles {
 
     /** Of several callers at once, one writes the file, and it appears whole. */
     public static void createIfAbsent(Path file, String text) throws IOException {
+        if (LocationParser.isObjectStore(file)) {
+            put(file, text.getBytes(StandardCharsets.UTF_8), false);
+            return;
+        }
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
         try {
@@ -142,6 +152,27 @@ public final class GatewayFiles {
             of(file).delete(draft, false);
         }
         syncFolders(file.getParent());
+    }
+
+    /** Writes an object of an object store, which appears whole. Unless it replaces, the store keeps one that is there. */
+    public static void put(Path file, byte[] bytes, boolean replaces) throws IOException {
+        FSDataOutputStreamBuilder<?, ?> object = of(file).createFile(file).overwrite(replaces);
+        if (!replaces) {
+            object.must(CreateFileOptionKeys.FS_OPTION_CREATE_CONDITIONAL_OVERWRITE, true);
+        }
+        try (var out = object.build()) {
+            try {
+                out.write(bytes);
+            } catch (IOException | RuntimeException failure) {
+                // Closing would publish what has been written so far.
+                out.abort();
+                throw failure;
+            }
+        } catch (IOException failure) {
+            if (replaces || !of(file).exists(file)) {
+                throw failure;
+            }
+        }
     }
 
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {

@@ -10,8 +10,17 @@ public enum GatewaySetting {
     NAME("gateway.name", "embedded", "The gateway's name in metrics and in the audit log. No two may share one."),
     HOST("gateway.host", "127.0.0.1", "The address that the gateway listens on."),
     PORT("gateway.port", "15002", "The port for Spark Connect clients."),
-    HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready`, `/metrics` and the other gateways."),
-    PEERS("gateway.peers", "", "The `host:httpPort` of every gateway, with commas between."),
+    HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready` and `/metrics`."),
+    // With it, a standby takes over from a gateway that is lost. It is off because it needs a cluster's own masters. A
+    // cluster sets it, and nobody else should. See journal/one-active-gateway.md.
+    ZOOKEEPER(
+            "gateway.zooKeeper",
+            "",
+            "The ZooKeeper servers through which the gateways elect the active one. Unless set, this gateway is always active."),
+    PREFERRED(
+            "gateway.preferred",
+            "true",
+            "Whether this gateway stands for election before it has warmed up, and so wins when all start together. A cluster sets it for its first gateway only."),
     MACHINES("gateway.machines", "1", "How many machines of the cluster run a worker."),
     PATIENCE(
             "gateway.patience",
@@ -66,7 +75,10 @@ public enum GatewaySetting {
             "",
             "The `host:port` of the other gateways' supervisors, which know of their crashes, with commas between."),
     SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "What those supervisors must be shown."),
-    QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
+    QUERIES(
+            "gateway.queries",
+            "",
+            "How many queries a gateway runs at once. Unless set, two for each core as far as each has 16 MiB of heap, and at least 64."),
     ANALYST_QUERIES(
             "gateway.analyst.queries",
             "4",
@@ -81,15 +93,14 @@ public enum GatewaySetting {
     MIN_WORKERS("gateway.minWorkers", "1", "With fewer machines than this, queries and loads wait."),
     WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
     QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),
-    QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run."),
+    QUERY_TIMEOUT(
+            "gateway.queryTimeout",
+            "12h",
+            "How long a query or a load may run. A session may set less, as `--timeout` does."),
     PLANNING_TIMEOUT(
             "gateway.planningTimeout",
             "10m",
-            "How much processor time Spark's rules and a query's constants may take on the gateway."),
-    LINGER(
-            "gateway.linger",
-            "24h",
-            "How long an idle gateway keeps its warm executors while no other gateway wants them.");
+            "How much processor time Spark's rules and a query's constants may take on the gateway.");
 
     private final String key;
     private final String fallback;

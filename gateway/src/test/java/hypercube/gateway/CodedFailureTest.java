@@ -2,33 +2,53 @@ package hypercube.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.report.RetryBudgetExhaustedException;
+import hypercube.core.tile.CorruptBlockException;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.store.error.ErrorCode;
+import java.io.EOFException;
 import java.io.Externalizable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.ObjectInput;
 import java.io.ObjectOutput;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.spark.SparkException;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.util.ThreadUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.concurrent.Future;
+import scala.concurrent.Future$;
+import scala.concurrent.duration.Duration;
 
 @Tag("slow")
 class CodedFailureTest {
@@ -45,8 +65,8 @@ class CodedFailureTest {
         }
         spark.stop();
 
-        assertLost(running::join);
-        assertLost(() -> spark.range(1).collectAsList());
+        assertLost(spark, running::join);
+        assertLost(spark, () -> spark.range(1).collectAsList());
     }
 
     /** Spark stops its scheduler's thread by an interruption, which fails the job that the thread is submitting. */
@@ -62,7 +82,7 @@ class CodedFailureTest {
         HoldsUpTheScheduler.HELD.await();
         spark.stop();
 
-        assertLost(running::join);
+        assertLost(spark, running::join);
     }
 
     /** A query that is still being planned then fails in any of many ways, such as a NullPointerException. */
@@ -85,43 +105,68 @@ class CodedFailureTest {
         spark.stop();
         stopped.countDown();
 
-        assertLost(running::join);
+        assertLost(spark, running::join);
     }
 
-    /** Whatever the request was, it may have been carried out. */
+    static Stream<Arguments> failuresOfTasks() {
+        var noDataNode = new RemoteException(IOException.class.getName(), "?");
+        noDataNode.setStackTrace(
+                new StackTraceElement[] {new StackTraceElement("org.apache.hadoop.hdfs.DataStreamer", "run", null, 1)});
+        return Stream.of(
+                arguments(
+                        ErrorCode.MALFORMED_CSV,
+                        new CodedException(ErrorCode.MALFORMED_CSV, "a.csv, line 2: [FAILED] y")),
+                arguments(ErrorCode.SLACK_EXHAUSTED, new RetryBudgetExhaustedException("Too much.")),
+                arguments(ErrorCode.WORKERS_LOST, new CorruptBlockException("?")),
+                arguments(ErrorCode.OUT_OF_MEMORY, new OutOfMemoryError("?")),
+                arguments(ErrorCode.DISK_FULL, new IOException("No space left on device")),
+                arguments(ErrorCode.DISK_FULL, new FileSystemException("/tmp/a", null, "No space left on device")),
+                arguments(ErrorCode.DISK_FULL, new FileNotFoundException("/tmp/a (No space left on device)")),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, new BlockMissingException("/a", "?", 0)),
+                arguments(
+                        ErrorCode.STORAGE_UNAVAILABLE,
+                        new RemoteException("org.apache.hadoop.ipc.StandbyException", "?")),
+                arguments(
+                        ErrorCode.STORAGE_UNAVAILABLE,
+                        new RemoteException("org.apache.hadoop.ipc.RetriableException", "?")),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, noDataNode),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, ofACallToHdfs(new ConnectException("?"))),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, ofACallToHdfs(new EOFException())),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, ofACallToHdfs(new IOException("Broken pipe"))),
+                arguments(ErrorCode.STORAGE_UNAVAILABLE, ofACallToHdfs(new NoRouteToHostException("?"))),
+                arguments(ErrorCode.FAILED, ofACallToHdfs(new IOException(new AccessControlException("No ticket.")))),
+                arguments(
+                        ErrorCode.FAILED, new ConnectException("Call From a/10.0.0.1 to b:8020 failed on connection")),
+                arguments(
+                        ErrorCode.FAILED,
+                        new FileNotFoundException("File does not exist: /a (No space left on device)")),
+                arguments(ErrorCode.FAILED, new RuntimeException("(x): ExecutorLostFailure")),
+                arguments(
+                        ErrorCode.FAILED,
+                        new RuntimeException("[BAD_CREDENTIALS] UNAVAILABLE: No space left on device")));
+    }
+
     @Test
-    void aConnectionThatClosesUnderARequestIsALostGateway() {
-        assertLost(() -> {
-            throw new SparkException("org.sparkproject.connect.grpc.StatusRuntimeException: UNKNOWN: channel closed");
-        });
+    void anAbortedJobWithoutACauseHasLostItsWorkersOnlyIfSparkSaysSo() {
+        var lost = abortedBy("ExecutorLostFailure (executor 1 exited caused by one of the running tasks)", null);
+        assertEquals(ErrorCode.WORKERS_LOST, CodedFailure.of(lost).code());
+        var tooLarge =
+                new SparkException("Job aborted due to stage failure: Total size of serialized results is too big");
+        assertEquals(ErrorCode.FAILED, CodedFailure.of(tooLarge).code());
     }
 
-    /** Spark passes on the text alone of a failure that it cannot serialise, and of each that it sends to a client. */
+    @Test
+    void aFailureThatAnotherThreadHandsOnIsToldByItsCause() {
+        Future<Object> failed =
+                Future$.MODULE$.failed(new ExecutionException(new IllegalStateException("The real reason.")));
+        var thrown = assertThrows(SparkException.class, () -> ThreadUtils.awaitResult(failed, Duration.Inf()));
+        assertEquals(new CodedFailure(ErrorCode.FAILED, "The real reason."), CodedFailure.of(thrown));
+    }
+
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            MALFORMED_CSV | hypercube.store.error.CodedException: [MALFORMED_CSV] a.csv, line 2: [FAILED] y
-            SLACK_EXHAUSTED | hypercube.core.report.RetryBudgetExhaustedException: [SLACK_EXHAUSTED] Too much.
-            WORKERS_LOST | ExecutorLostFailure (executor 1 exited caused by one of the running tasks)
-            WORKERS_LOST | hypercube.core.tile.CorruptBlockException: A block does not match its checksum.
-            WORKERS_LOST | java.io.UncheckedIOException: Cannot read /tmp/a, which holds a cell that is too large for memory: null
-            DISK_FULL | java.io.IOException: No space left on device
-            DISK_FULL | java.nio.file.FileSystemException: /tmp/a: No space left on device
-            DISK_FULL | java.io.FileNotFoundException: /tmp/a (No space left on device)
-            STORAGE_UNAVAILABLE | org.apache.hadoop.hdfs.BlockMissingException: Could not obtain block: 1
-            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(org.apache.hadoop.ipc.StandbyException): No.
-            STORAGE_UNAVAILABLE | java.net.ConnectException: Call From a/10.0.0.1 to b:8020 failed on connection
-            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(java.io.IOException): File /results/weekly rings/a could only be written to 0 of the 1 minReplication nodes.
-            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(org.apache.hadoop.ipc.RetriableException): NameNode still not started
-            STORAGE_UNAVAILABLE | java.io.EOFException: End of File Exception between local host is: "a/10.0.0.1"; destination host is: "b":8020;
-            STORAGE_UNAVAILABLE | java.io.IOException: DestHost:destPort b:8020 , LocalHost:localPort a/10.0.0.1:0. Failed on local exception: java.io.IOException: Broken pipe
-            STORAGE_UNAVAILABLE | java.net.NoRouteToHostException: No Route to Host from  a/10.0.0.1 to b:8020 failed on socket timeout exception
-            FAILED | java.io.FileNotFoundException: File does not exist: /a (No space left on device)
-            FAILED | java.lang.RuntimeException: [BAD_CREDENTIALS] UNAVAILABLE: No space left on device
-            """)
-    void aFailureThatArrivesAsTextIsKnownByItsStart(ErrorCode code, String text) {
-        var aborted = new SparkException("Job aborted due to stage failure: Task 0 in stage 1.0 failed 4 times, "
-                + "most recent failure: Lost task 0.3 in stage 1.0 (TID 7) (10.0.0.1 executor 1): " + text
-                + "\n\tat a.B");
+    @MethodSource("failuresOfTasks")
+    void aTasksFailureIsKnownByItsType(ErrorCode code, Throwable cause) {
+        var aborted = abortedBy(cause.toString(), cause);
         assertEquals(code, CodedFailure.of(aborted).code());
         assertEquals(code == ErrorCode.DISK_FULL, CodedFailure.isFullDisk(aborted));
     }
@@ -147,8 +192,20 @@ class CodedFailureTest {
                 CodedFailure.of(new SparkException("Job aborted", closed)).code());
     }
 
-    private static void assertLost(Executable query) {
-        var failure = CodedFailure.of(assertThrows(Exception.class, query));
+    private static SparkException abortedBy(String text, Throwable cause) {
+        return new SparkException(
+                "Job aborted due to stage failure: Task 0 in stage 1.0 failed 4 times, "
+                        + "most recent failure: Lost task 0.3 in stage 1.0 (TID 7) (10.0.0.1 executor 1): " + text
+                        + "\n\tat a.B",
+                cause);
+    }
+
+    private static IOException ofACallToHdfs(IOException failure) {
+        return NetUtils.wrapException("b", 8020, "a", 0, failure);
+    }
+
+    private static void assertLost(org.apache.spark.sql.SparkSession spark, Executable query) {
+        var failure = CodedFailure.of(assertThrows(Exception.class, query), spark.sparkContext());
         assertEquals(ErrorCode.GATEWAY_UNAVAILABLE, failure.code(), failure.message());
     }
 

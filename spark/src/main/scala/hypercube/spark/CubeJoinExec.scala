@@ -1,12 +1,13 @@
 package hypercube.spark
 
-import hypercube.spark.codegen.ColumnarRowView
+import hypercube.spark.inplace.ShardPartitioning
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
 import hypercube.spark.rules.{BlockExec, EngineExec}
+import hypercube.spark.vector.{BatchRows, BatchSourceExec, Batches}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
+import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, PartitioningCollection, SinglePartition}
 import org.apache.spark.sql.execution.LeafExecNode
 
 /** Runs a [[CubeJoin]]. */
@@ -27,11 +28,19 @@ final case class CubeJoinExec(
 }
 
 /** Reads what is [[Materialized]]. */
-final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan)
+final case class MaterializedExec(
+    output: Seq[Attribute],
+    @transient shared: SharedSubplan,
+    keys: Seq[ShardPartitioning])
     extends LeafExecNode
-    with EngineExec {
+    with EngineExec
+    with BatchSourceExec {
+  override def outputPartitioning: Partitioning =
+    if (keys.isEmpty) super.outputPartitioning else PartitioningCollection(keys)
+
   override protected def doExecute(): RDD[InternalRow] = {
     val chunks = shared.rows(QueryStatsRegistry.listener(session))
-    ColumnarRowView.unpacked(chunks, output)
+    val types = output.map(_.dataType)
+    new BatchRows(chunks.flatMap(Batches.fromColumnar(_, types)), types)
   }
 }

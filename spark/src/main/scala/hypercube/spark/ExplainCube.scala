@@ -14,7 +14,7 @@ import hypercube.spark.driver.{
   JoinProgress,
   MultiwayJoinExecution
 }
-import hypercube.spark.estimate.ShuffleBound
+import hypercube.spark.estimate.{RowEstimate, ShuffleBound}
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
@@ -54,12 +54,15 @@ private object ExplainCube extends SparkStrategy {
    */
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = session.withActive {
     val conf = HypercubeSettings.tuning(session.sessionState.conf)
-    def computesNothing = OpenedPlan.scansOf(OpenedPlan.of(session, optimised)).forall(_.computed.isEmpty)
+    UnsharedChoices.markScansIn(optimised)
+    lazy val opened = OpenedPlan.of(session, optimised)
+    def computesNothing = OpenedPlan.scansOf(opened).forall(_.computed.isEmpty)
     QueryScopes.of(session.sparkContext).apart { scope =>
       val stats = new QueryStats(_ => (), () => ())
       val mayReduce = RecogniseMultiJoins.appliesTo(optimised) && !QueryReducer.isInBatch(session) &&
         QueryReducer.mayReduce(session, conf, optimised) && computesNothing
-      val reduced = Option.when(mayReduce)(new QueryReducer(session, scope, conf, stats.listener).reduce(optimised))
+      val reduced = Option.when(mayReduce)(
+        new QueryReducer(session, scope, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(opened))
       ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.scans)
     }
   }
@@ -111,17 +114,23 @@ private object ExplainCube extends SparkStrategy {
     }
     visit(optimised)
     val first =
-      PreparedJoins.preparable(optimised).flatMap(joins => outcomes.get(joins.block).map(joins.block -> _)).toMap
+      PreparedJoins
+        .preparable(optimised)
+        .flatMap(joins => outcomes.get(joins.block).map(joins.block -> _))
+        .toMap[AnyRef, Either[LogicalPlan, JoinEstimate]]
     val (rest, after) = QueryScopes.of(session.sparkContext).inQuery { scope =>
       val bound = new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption))
-      (bound.of(optimised, scope), if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else 0L)
+      (
+        bound.of(optimised, scope),
+        if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else RowEstimate.Zero)
     }
-    val bound = rest.map(rows => QueryEstimate.capped(rows + first.values.flatMap(_.toOption).map(_.rows).sum))
+    val bound =
+      rest.map(rows => (rows + RowEstimate.exactly(first.values.flatMap(_.toOption).map(_.rows).sum.toDouble)).told)
     new QueryEstimate(
       blocks.result().asJava,
       fallbacks.result().distinct.asJava,
       scans.asJava,
-      bound.toJavaPrimitive,
-      after)
+      bound.toJava,
+      after.told)
   }
 }

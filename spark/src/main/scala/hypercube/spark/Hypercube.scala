@@ -7,10 +7,13 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
-import hypercube.spark.batch.{BatchExplainer, QueryReducer}
+import hypercube.core.schedule.{QueryLease, Scheduler}
+import hypercube.spark.batch.{BatchExplainer, BatchLookahead, QueryReducer, QueryWeight}
 import hypercube.spark.driver.{DriverRuntime, HypercubeSettings, MeasuredSizes, RowLimit}
+import hypercube.spark.rules.StageChoice
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
@@ -28,16 +31,36 @@ object Hypercube {
   def expect(query: Dataset[_]): Unit = expect(query, hasPriority = true)
 
   /** A batch without priority gets a layout only where that takes none from a batch with it, such as the night. */
-  def expect(query: Dataset[_], hasPriority: Boolean): Unit = {
+  def expect(query: Dataset[_], hasPriority: Boolean): ExpectedQuery = {
     val session = query.queryExecution.sparkSession
+    def anew = PlanInternals.anew(query.queryExecution)
     if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
-      // This runs no job. So the plan rests on guesses, and the query must not keep it.
-      session.withActive(MeasuredSizes.guessing {
-        val guessed = session.sessionState.optimizer.execute(query.queryExecution.withCachedData.clone())
-        QueryReducer.expect(session, guessed, hasPriority)
+      val own = anew
+      var weight = 0.0
+      // This runs no job, so the plan may rest on guesses.
+      val hasGuessed = session.withActive(MeasuredSizes.guessing {
+        weight = QueryWeight.of(
+          StageChoice.forABatch(QueryReducer.expect(session, own.queryExecution.optimizedPlan, hasPriority)))
       })
-    }
+      new ExpectedQuery(session, anew, Option.unless(hasGuessed)(own), weight)
+    } else new ExpectedQuery(session, anew, None, 0)
   }
+
+  /**
+   * Says whether more queries of the session's batch are to be expected while the first ones run. If so, the layout is designed
+   * for those so far. Later ones count only once this is taken back, and the layout is kept if it serves them too.
+   */
+  def expectMore(session: classic.SparkSession, more: Boolean): Unit = QueryReducer.expectMore(session, more)
+
+  /**
+   * Uses the idle executors to prepare for the layout of the queries that have been expected so far. It runs small jobs, and moves
+   * no row. Only speed depends on it, and it may be called again as more queries are expected.
+   */
+  def lookAhead(session: classic.SparkSession): Unit = session.withActive(BatchLookahead.beforeDesign(session))
+
+  /** Designs the layout for the queries that have been expected, and starts to build it, unless their tables are small. */
+  def startLayout(session: classic.SparkSession): Unit =
+    session.withActive(BatchLookahead.startBuilding(session, HypercubeSettings.tuning(session.sessionState.conf)))
 
   /**
    * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the
@@ -54,7 +77,9 @@ object Hypercube {
     session.withActive {
       new BatchExplainer(
         session,
-        queries.asScala.toSeq.sortBy(_._1).map { case (name, query) => name -> query.queryExecution.optimizedPlan },
+        queries.asScala.toSeq.sortBy(_._1).map { case (name, query) =>
+          name -> StageChoice.forABatch(query.queryExecution.optimizedPlan)
+        },
         digests.asScala.toMap,
         HypercubeSettings.tuning(conf),
         HypercubeSettings.isEnabled(conf),
@@ -87,6 +112,13 @@ object Hypercube {
    * Spark's own shuffles included. Without this, Spark's shuffles stay for as long as their Dataset does.
    */
   def scope(session: SparkSession): ScopeHandle = QueryScopes.of(session.sparkContext).open()
+
+  /** The driver's one scheduler. A program need not submit its queries to it, and their rounds are scheduled all the same. */
+  def scheduler(context: SparkContext): Scheduler = DriverRuntime.of(context).scheduling.scheduler
+
+  /** The local properties that make a thread's jobs and rounds those of a query which the scheduler has started. */
+  def propertiesOf(context: SparkContext, lease: QueryLease): java.util.Map[String, String] =
+    DriverRuntime.of(context).scheduling.propertiesOf(lease).asJava
 
   /** `workWaits` says whether the driver has work for which idle executors would be a stall. */
   def liveness(context: SparkContext, workWaits: BooleanSupplier): DriverLivenessProbes =

@@ -1,10 +1,14 @@
 package hypercube.spark
 
+import hypercube.spark.batch.QueryReducer
 import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
 import hypercube.spark.recognise.PlanOptimizerBarriers
-import hypercube.spark.rings.RingsFunction
+import hypercube.spark.rings.SearchFunctions
 import hypercube.spark.rules._
-import hypercube.spark.vector.pipeline.PlanVectorPipelines
+import hypercube.spark.since.{ExpandSince, NarrowByVersions, Since, SkipOldTables}
+import hypercube.spark.vector.grouping.{AggregateBelowGroupingSets, HashSortedAggregates}
+import hypercube.spark.vector.pipeline.{PlanPlacedJoins, PlanVectorPipelines}
+import org.apache.spark.sql
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
@@ -17,6 +21,7 @@ import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
  */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    SupportedSpark.require()
     // A session builds its checks before its first query, and by then it has its settings.
     extensions.injectCheckRule { session =>
       ElasticThreadPools.watch(session.sessionState.conf)
@@ -24,34 +29,58 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     }
     extensions.injectPlanNormalizationRule(_ => KeepColumnsOfRandomSplit)
     extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
+    extensions.injectPlanNormalizationRule(_ => KeepKeysOfCorrelations)
     extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
+    extensions.injectPreCBORule(_ => NarrowByVersions)
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)
     extensions.injectPreCBORule(_ => RunOtherExtensionsFirst)
     extensions.injectPreCBORule(session => new MaterializeCopiedSubplans(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseMultiJoins)
     extensions.injectPreCBORule(_ => ComputeRandomKeysFirst)
     extensions.injectPreCBORule(_ => HashBeforeRandomSplit)
+    extensions.injectPreCBORule(_ => CountDistinctFields)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
-    extensions.injectPlannerStrategy(session => new PlanReducedQueries(session.asInstanceOf[SparkSession]))
+    extensions.injectPlannerStrategy { session =>
+      new PlanPlacedJoins(() => QueryStatsRegistry.listener(session.asInstanceOf[SparkSession]))
+    }
+    extensions.injectPlannerStrategy(session => new PlanQueryRoots(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
+    extensions.injectQueryPostPlannerStrategyRule(session => new HashSortedAggregates(isOurs(session)))
+    extensions.injectQueryPostPlannerStrategyRule(session => new AggregateBelowGroupingSets(isOurs(session)))
     extensions.injectQueryPostPlannerStrategyRule(_ => new KeepShardsInPlace(PhysicalPlans.readsOurOperators))
     Seq(
       new FuseAggregates(PhysicalPlans.readsOurOperators),
       new KeepOrderUnderLimit(PhysicalPlans.readsOurOperators),
-      ShuffleBeforeRereadingJoin,
+      ShuffleBeforeRereadingJoin
+    )
+      .foreach(PhysicalPlans.injectExchangeRule(extensions))
+    extensions.injectQueryStagePrepRule(session => new SortFewRowsInOneTask(isOurs(session)))
+    extensions.injectQueryStagePrepRule(session =>
+      new FitShufflesToLayout(() => QueryReducer.shardsOfBatch(session.asInstanceOf[SparkSession])))
+    Seq(
       new SortBeforeRandomValues(PhysicalPlans.readsOurOperators),
       new ChecksumUnrepeatableShuffles(PhysicalPlans.readsOurOperators)
     )
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectColumnar(new ChargeBroadcasts(_))
-    extensions.injectColumnar(_ =>
+    extensions.injectColumnar(session =>
       new ColumnarRule {
-        override def postColumnarTransitions: Rule[SparkPlan] = new PlanVectorPipelines(PhysicalPlans.readsOurOperators)
+        override def postColumnarTransitions: Rule[SparkPlan] = new PlanVectorPipelines(
+          isOurs(session),
+          reason => QueryStatsRegistry.current(session).foreach(_.plannedOperator(reason))
+        )
       })
-    extensions.injectTableFunction(RingsFunction.description)
+    SearchFunctions.all.foreach(extensions.injectTableFunction)
+    extensions.injectTableFunction(Since.function)
+    extensions.injectPostHocResolutionRule(_ => ExpandSince)
+    extensions.injectOptimizerRule(_ => SkipOldTables)
   }
+
+  /** Every plan of a night is ours to speed up, and elsewhere one that reads our operators. */
+  private def isOurs(session: sql.SparkSession)(plan: SparkPlan): Boolean =
+    QueryReducer.isInBatch(session.asInstanceOf[SparkSession]) || PhysicalPlans.readsOurOperators(plan)
 }

@@ -1,8 +1,12 @@
 package hypercube.spark
 
 import hypercube.spark.batch.SingleCellBlock
+import hypercube.spark.inplace.ShardPartitioning
+import hypercube.spark.recognise.JoinMethod
 import hypercube.spark.recognise.{BroadcastInput, BroadcastJoins, CubeJoin, Materialized}
 import hypercube.spark.rules.RecogniseMultiJoins
+import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, ExtractSingleColumnNullAwareAntiJoin}
+import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
@@ -17,11 +21,18 @@ private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
       Seq(BroadcastJoinsExec(planLater(child))(joins.block))
     case input @ BroadcastInput(child) => Seq(BroadcastInputExec(planLater(child))(input.block, input.index))
     case join: Join if BroadcastInput.isCopiedBy(join) => Nil
-    case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
+    case join: Join if join.joinType == Inner && JoinMethod.of(join).isDefined => Nil
+    case reader: Materialized => Seq(MaterializedExec(reader.output, reader.shared, ShardPartitioning.of(reader)))
     case join: Join =>
-      if (!isAdapting(join)) stats.foreach(_.leftToSpark(RecogniseMultiJoins.whyNot(join)))
+      if (!isAdapting(join)) stats.foreach(_.leftToSpark(RecogniseMultiJoins.whyNot(join) + warning(join)))
       Nil
     case _ => Nil
+  }
+
+  private def warning(join: Join): String = join match {
+    case ExtractEquiJoinKeys(_, _, _, _, _, _, _, _) | ExtractSingleColumnNullAwareAntiJoin(_, _) => ""
+    case _ if join.condition.isEmpty || join.children.exists(_.maxRows.exists(_ <= 1)) => ""
+    case _ => ". It has no key, so it may test every pair of rows"
   }
 
   private def stats: Option[QueryStats] = QueryStatsRegistry.current(session)

@@ -21,7 +21,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, ObjectProducer, Project, UnionLoop}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
+import org.apache.spark.sql.execution.QueryExecution
 
 /**
  * The blocks of one query that have their estimates and have not begun to join.
@@ -45,7 +45,7 @@ private final class PreparedJoins(plan: LogicalPlan) {
   private def needsFullReserve(block: MultiJoin): Boolean = isReadAsRdd || block.round < lastRound
 
   /** Gives the blocks that this call has prepared, each with the plan that will run instead, if one will. */
-  private def prepareAll(session: SparkSession, scope: QueryScope): Map[AnyRef, Option[LogicalPlan]] = locked {
+  def prepareAll(session: SparkSession, scope: QueryScope): Map[AnyRef, Option[LogicalPlan]] = locked {
     val estimated = Map.newBuilder[AnyRef, Option[LogicalPlan]]
     while (unprepared.nonEmpty) {
       unprepared.head match {
@@ -79,22 +79,17 @@ private object PreparedJoins {
   /** The way to a block's rows, or Spark's joins if it has met an error in its inputs. */
   private type Prepared = Either[QueryExecution, () => RDD[InternalRow]]
 
-  private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
   private val latestRuns = mutable.WeakHashMap.empty[BroadcastBlock, BroadcastExecution]
 
-  private val replacements = mutable.WeakHashMap.empty[AnyRef, Seq[JoinBlock]]
-
   /** Says that the reduced plan's blocks will run in place of those of the query's own. */
-  def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = synchronized {
+  def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = {
     val (before, after) = (blocksOf(written), blocksOf(reduced))
     val added = after.filterNot(cube => before.exists(_.block eq cube.block))
-    for (cube <- before)
-      replacements.updateWith(cube.block)(_ => Option.unless(after.exists(_.block eq cube.block))(added))
+    for (cube <- before) cube.block.replacements = Option.unless(after.exists(_.block eq cube.block))(added)
   }
 
   /** Keeps the plan's blocks from being prepared by others that run while it is still being decided what will replace them. */
-  def withhold(written: LogicalPlan): Unit = synchronized(
-    blocksOf(written).foreach(cube => replacements(cube.block) = Nil))
+  def withhold(written: LogicalPlan): Unit = blocksOf(written).foreach(_.block.replacements = Some(Nil))
 
   /**
    * The blocks that can have their estimates before any row moves. A single cell's needs only its survivors' counts. A
@@ -117,15 +112,12 @@ private object PreparedJoins {
       .distinctBy(_.block)
   }
 
-  def prepareAll(session: SparkSession, scope: QueryScope, query: QueryExecution): Map[AnyRef, Option[LogicalPlan]] =
-    of(query).prepareAll(session, scope)
-
   /** The block's rows, for the query that this thread works for. */
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
-      FirstEstimates.await(session)
+      QueryOwner.awaitEstimate(session)
       // Outside a query, a program has asked for the plan's RDD.
-      val query = ofThisQuery(session)
+      val query = QueryOwner.current(session).map(_.blocks)
       val prepared = query.flatMap(_.take(session, scope, cube.block))
       prepared
         .getOrElse(prepare(session, scope, cube, query.forall(_.needsFullReserve(cube.block))))
@@ -137,8 +129,9 @@ private object PreparedJoins {
    * begins another run.
    */
   def broadcast(session: SparkSession, block: BroadcastBlock, input: Option[Int]): BroadcastExecution = {
-    FirstEstimates.await(session)
-    for (all <- ofThisQuery(session)) QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _))
+    QueryOwner.awaitEstimate(session)
+    for (all <- QueryOwner.current(session).map(_.blocks))
+      QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _))
     val current = block.synchronized {
       synchronized(latestRuns.get(block)).filter(run => input.forall(run.claim)).getOrElse {
         val run = announce(session, block)
@@ -171,17 +164,7 @@ private object PreparedJoins {
   }
 
   private def asPlanned(joins: JoinBlock): Seq[JoinBlock] =
-    synchronized(replacements.getOrElse(joins.block, Seq(joins)))
-
-  private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
-    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
-    query <- Option(SQLExecution.getQueryExecution(id.toLong))
-  } yield of(query)
-
-  private def of(query: QueryExecution): PreparedJoins = {
-    val plan = query.optimizedPlan
-    synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
-  }
+    joins.block.replacements.getOrElse(Seq(joins))
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin, hasFullReserve: Boolean): Prepared = {
     val conf = HypercubeSettings

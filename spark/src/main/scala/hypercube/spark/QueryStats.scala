@@ -8,9 +8,9 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
+import hypercube.core.report.{OperatorReport, QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
 import hypercube.spark.driver.{JoinProgress, LayoutBudget, QueryListener, ReductionProgress, RowLimit}
-import hypercube.spark.estimate.{QueryLedger, StatementLedger}
+import hypercube.spark.estimate.{QueryLedger, RowEstimate, ShuffleReads, StatementLedger}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 
@@ -28,8 +28,12 @@ final class QueryStats private[spark] (
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
   private val chargedShuffles = mutable.Set.empty[Int]
-  private var rowsAfterJoins = 0L
+  private var rowsAfterJoins = RowEstimate.Zero
+  private var vectorOperators = 0
+  private var rowOperators = Vector.empty[String]
   private var movedRows = 0L
+  private[spark] val shuffleReads = new ShuffleReads
+  @volatile private var hasTold = false
   private val layoutBudget = new LayoutBudget
   private var layoutRows = 0L
   private var sentBytes = 0L
@@ -40,7 +44,7 @@ final class QueryStats private[spark] (
 
   def report(): QueryReport = {
     val (followed, otherRows, laidOut, bytes) = synchronized {
-      (rounds, exchangeRows.values.sum + movedRows, layoutRows, exchangeBytes.values.sum + sentBytes)
+      (rounds, rowsOutsideBlocks, layoutRows, exchangeBytes.values.sum + sentBytes)
     }
     new QueryReport(
       estimate,
@@ -48,7 +52,9 @@ final class QueryStats private[spark] (
       otherRows,
       laidOut + layoutBudget.wastedRows,
       bytes + followed.map(_.networkBytes).sum,
-      reduction())
+      reduction(),
+      synchronized(new OperatorReport(vectorOperators, rowOperators.asJava))
+    )
   }
 
   /** The layout's estimate and the ceilings, which are known before the layout is built and before the first pass. */
@@ -96,7 +102,9 @@ final class QueryStats private[spark] (
 
     override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
-    override def awaitEstimate(session: SparkSession): Unit = FirstEstimates.await(session)
+    override def awaitEstimate(session: SparkSession): Unit = QueryOwner.awaitEstimate(session)
+
+    override def unreported[T](session: SparkSession)(work: => T): T = QueryStatsRegistry.aside(session)(work)
 
     override def canTellEstimate: Boolean = ledger.forall(_.executions.nonEmpty)
 
@@ -108,6 +116,11 @@ final class QueryStats private[spark] (
       waits.incrementAndGet()
       try waiting
       finally waits.decrementAndGet()
+    }
+
+    override def copied(operator: Int, rows: Long, networkBytes: Long): Unit = {
+      if (rows > 0) statement.foreach(_.spend(operator, rows))
+      exchanged(operator, rows, networkBytes)
     }
 
     override def moved(otherRows: Long): Unit = QueryStats.this.synchronized(movedRows += otherRows)
@@ -124,10 +137,21 @@ final class QueryStats private[spark] (
   private[spark] def tell(): Unit = {
     statement.foreach(_.enforce())
     rowLimit.charge(synchronized(rounds).map(_.takeCharge()).sum)
+    hasTold = true
     onEstimate.accept(estimate)
   }
 
-  private[spark] def addRowsAfterJoins(bound: Long): Unit = synchronized(rowsAfterJoins += bound)
+  /**
+   * Whether a task may fetch so many rows of Spark's shuffles again. Each block holds itself to 1.5 times its own estimate,
+   * and so is charged that much. A bound has a reserve for fetching every row twice, so that is allowed in any case.
+   */
+  private[spark] def canFetchAgain(rows: Long): Boolean =
+    !hasTold || shuffleReads.repeatedRows + rows <= synchronized(exchangeRows.values.sum) || {
+      val told = estimate
+      rowsOutsideBlocks + rows <= 1.5 * (told.rows - told.blockRows + told.rowsAfterJoins)
+    }
+
+  private[spark] def addRowsAfterJoins(bound: RowEstimate): Unit = synchronized(rowsAfterJoins += bound)
 
   /** Notes what will run for a plan whose reduction is over, which may be the plan itself. */
   private[spark] def reduced(written: LogicalPlan, decided: LogicalPlan): Unit =
@@ -140,12 +164,21 @@ final class QueryStats private[spark] (
   /** Whatever is planned for the query from now on reads its tables itself. */
   private[spark] def giveUpReducing(reason: String): Unit = {
     isReducing = false
+    declined(reason)
+  }
+
+  /** Has the next block tell why it reads a table whole. */
+  private[spark] def declined(reason: String): Unit = {
     val none = new ReductionProgress
     none.declined(reason)
     listener.follow(none)
   }
 
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
+
+  private[spark] def plannedOperator(whyRowByRow: Option[String]): Unit = synchronized {
+    if (whyRowByRow.isEmpty) vectorOperators += 1 else rowOperators = (rowOperators ++ whyRowByRow).distinct
+  }
 
   /** A stage that is planned more than once is charged once. */
   private[spark] def aboutToRead(shuffle: Int, rows: Long): Unit =
@@ -156,9 +189,11 @@ final class QueryStats private[spark] (
     exchangeBytes(exchange) = networkBytes
   }
 
-  private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
+  private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty || reductions.nonEmpty)
 
   private[spark] def scans: Seq[ScanEstimate] = synchronized(reductions).flatMap(_.scans)
+
+  private def rowsOutsideBlocks: Long = synchronized(exchangeRows.values.sum + movedRows) + shuffleReads.repeatedRows
 
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
@@ -166,7 +201,7 @@ final class QueryStats private[spark] (
     val (followed, left, after) = synchronized((rounds, fallbacks, rowsAfterJoins))
     val blocks = followed.flatMap(round => round.estimate.map(round -> _))
     val rows = blocks.toMap.transform((_, block) => block.rows)
-    val bound = ledger.flatMap(_.beyond(rows)).map(_ + rows.values.sum)
-    new QueryEstimate(blocks.map(_._2).asJava, left.asJava, scans.asJava, bound.toJavaPrimitive, after)
+    val bound = ledger.flatMap(_.beyond(rows)).map(_ + RowEstimate.exactly(rows.values.sum.toDouble))
+    new QueryEstimate(blocks.map(_._2).asJava, left.asJava, scans.asJava, bound.map(_.told).toJava, after.told)
   }
 }

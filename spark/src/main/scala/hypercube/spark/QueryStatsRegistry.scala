@@ -4,19 +4,12 @@ import java.util.{UUID, WeakHashMap}
 import java.util.concurrent.ConcurrentHashMap
 import java.util.function.Consumer
 
-import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.driver.{QueryListener, RowLimit}
 import hypercube.spark.estimate.QueryLedger
-import org.apache.spark.{SparkContext, Success}
-import org.apache.spark.scheduler.{
-  SparkListener,
-  SparkListenerStageCompleted,
-  SparkListenerStageSubmitted,
-  SparkListenerTaskEnd
-}
+import org.apache.spark.SparkContext
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
@@ -41,23 +34,6 @@ private object QueryStatsRegistry {
 
   private val heard = new WeakHashMap[SparkContext, Unit]().asScala
 
-  /** Spark's own figures have each shuffle once. This adds what tasks had fetched of it when they failed. */
-  private final class FailedFetches extends SparkListener {
-    private val watchOfStage = mutable.Map.empty[Int, String]
-
-    override def onStageSubmitted(stage: SparkListenerStageSubmitted): Unit =
-      for (properties <- Option(stage.properties); id <- Option(properties.getProperty(Property))) {
-        watchOfStage(stage.stageInfo.stageId) = id
-      }
-
-    override def onTaskEnd(task: SparkListenerTaskEnd): Unit = for {
-      metrics <- Option(task.taskMetrics) if task.reason != Success
-      watch <- watchOfStage.get(task.stageId).flatMap(open.get)
-    } watch.listener.sent(0, metrics.shuffleReadMetrics.remoteBytesRead)
-
-    override def onStageCompleted(stage: SparkListenerStageCompleted): Unit = watchOfStage -= stage.stageInfo.stageId
-  }
-
   def watch(
       session: SparkSession,
       onEstimate: Consumer[QueryEstimate],
@@ -72,7 +48,10 @@ private object QueryStatsRegistry {
         limit,
         Option.unless(isAside)(new QueryLedger(context)),
         isAside)
-    if (synchronized(heard.put(context, ()).isEmpty)) new SparkSchedulerState(context).listenApart(new FailedFetches)
+    if (synchronized(heard.put(context, ()).isEmpty)) {
+      val fetches = new RepeatedFetches(context, own => Option(own.getProperty(Property)).flatMap(open.get))
+      new SparkSchedulerState(context).listenApart(fetches)
+    }
     open(id) = watch
     context.setLocalProperty(Property, id)
     watch
@@ -132,7 +111,7 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
       case _: QueryStageExec | _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: InMemoryTableScanExec => true
       case _ => false
     }
-    if (mustWait) FirstEstimates.await(session.asInstanceOf[classic.SparkSession])
+    if (mustWait) QueryOwner.awaitEstimate(session.asInstanceOf[classic.SparkSession])
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
         val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -60,7 +59,6 @@ class BoundedWorkTest {
     }
 
     @Test
-    @KnownIssue(name = "weak-key-beside-a-key-from-two-tables", failsWith = "evaluations, where Spark's plan makes")
     void suchAKeyIsUsedBesideAWeakOne() {
         var sql = """
             SELECT count(*) FROM t a JOIN t b ON b.id = a.dst
@@ -69,7 +67,6 @@ class BoundedWorkTest {
     }
 
     @Test
-    @KnownIssue(name = "limit-waits-for-an-earlier-block", failsWith = "pairs were computed for three rows")
     void aLimitStopsABlockThatFeedsAnother() {
         EVALUATIONS.set(0);
         var first = spark.sql("""

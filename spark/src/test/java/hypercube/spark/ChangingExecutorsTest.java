@@ -50,6 +50,7 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.hypercube.DamagedBlocksPlugin;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.sql.types.DataTypes;
@@ -109,7 +110,13 @@ class ChangingExecutorsTest {
                 EXECUTORS,
                 2,
                 1024,
-                Map.of("spark.hypercube.shards", 6, "spark.storage.replication.policy", BusyPeers.class.getName()));
+                Map.of(
+                        "spark.hypercube.shards",
+                        6,
+                        "spark.storage.replication.policy",
+                        BusyPeers.class.getName(),
+                        "spark.plugins",
+                        DamagedBlocksPlugin.class.getName()));
     }
 
     @AfterAll
@@ -311,7 +318,6 @@ class ChangingExecutorsTest {
 
     /** These executors' buffers hold less than the 21 MB of the one large split, so its fetch can break off. */
     @Test
-    @KnownIssue(name = "small-split-exhausted", failsWith = "The split cannot be fetched twice")
     void theEstimateCoversASplitOfSeveralSmallSegments() {
         defineRowsOn(List.of(Collections.min(executors.ids())));
         spark.conf().set("spark.hypercube.workers", 12);
@@ -467,7 +473,6 @@ class ChangingExecutorsTest {
 
     /** The first attempt at each task fails on its first pair, by when it has fetched and sorted all its rows. */
     @Test
-    @KnownIssue(name = "sparks-retries-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
     void whatSparksOwnJoinFetchesAgainIsHeldToTheEstimate() throws Exception {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         UDF1<Long, Long> failsOnce = id -> {
@@ -497,9 +502,45 @@ class ChangingExecutorsTest {
         }
     }
 
+    /** Every executor dies once the last frontier has been laid out, and with them both copies of each frontier. */
+    @Test
+    void aTracesStagesAreComputedAgainWhenAllTheirCopiesAreLost() {
+        spark.conf().set("spark.hypercube.eager", true);
+        var sql = """
+            WITH one AS (SELECT src, dst, min(day) AS day FROM hops WHERE id % 50 = 0 GROUP BY 1, 2),
+            two AS (SELECT f.src, h.dst, min(h.day) AS day FROM one f JOIN hops h ON h.src = f.dst AND h.day > f.day GROUP BY 1, 2)
+            SELECT f.src, h.id FROM two f JOIN hops h ON h.src = f.dst AND h.day > f.day""";
+        var calm = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(2, ComputedTablesTest.tablesIn(calm.report().estimate()));
+
+        var killed = new AtomicLong();
+        try (var watch = Hypercube.watch(spark, estimate -> {
+            if (ComputedTablesTest.tablesIn(estimate) == 2 && killed.get() == 0) {
+                killed.set(executors.ids().stream().filter(executors::kill).count());
+            }
+        })) {
+            assertEquals(calm.answer().sorted(), Answer.of(spark.sql(sql)).sorted());
+        }
+        assertEquals(EXECUTORS, killed.get());
+    }
+
+    /** Each task fetches its rows twice and fails. It waits in its third attempt, which the ledger must stop. */
+    @Test
+    void butAThirdFetchOfAllItsRowsIsRefused() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        UDF1<Long, Long> failsTwice = id -> {
+            if (TaskContext.get().attemptNumber() < 2) throw new IllegalStateException("Try again");
+            Eventually.holds("the task is stopped", TaskContext.get()::isInterrupted);
+            return id;
+        };
+        spark.udf().register("fails_twice", failsTwice, DataTypes.LongType);
+        var sql = "SELECT fails_twice(a.id + b.id) FROM range(5000) a LEFT JOIN range(5000) b ON b.id = 4999 - a.id";
+        var failure = assertThrows(SparkException.class, () -> Outcome.of(spark, sql));
+        assertTrue(failure.getMessage().contains("[SLACK_EXHAUSTED]"), failure::toString);
+    }
+
     /** The one split prefers the executor with the bad disk, which is idle, and two sound ones could read it instead. */
     @Test
-    @KnownIssue(name = "bad-disk-keeps-its-work", failsWith = "has failed the maximum allowable number of times")
     void whatADiskDamagesEachTimeIsComputedOnAnother() {
         // An executor that has only just registered might not take the split in time.
         String bad = executorOf(spark.range(0, 1, 1, 1).queryExecution().toRdd());

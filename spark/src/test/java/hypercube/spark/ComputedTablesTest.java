@@ -73,9 +73,10 @@ class ComputedTablesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {RING_OF_PAIRS, TRACE})
-    void groupsThatAJoinComparesAreLeftToTheirReaders(String sql) {
-        spark.conf().set("spark.hypercube.eager", true);
+    void groupsThatAJoinComparesAreLaidOutUnlessTheyAreFew(String sql) {
         withTables(0, sql);
+        spark.conf().set("spark.hypercube.eager", true);
+        withTables(sql.equals(TRACE) ? 2 : 1, sql);
     }
 
     @ParameterizedTest
@@ -95,19 +96,38 @@ class ComputedTablesTest {
         assertTrue(blocks.get(blocks.size() - 1).rows() <= 300, outcome.report().estimate()::text);
     }
 
-    /** Its stored rows and the layout go once the query has been reduced, as they do when two executors are lost. */
     @Test
-    @KnownIssue(name = "small-table-not-read-again", failsWith = "Every copy was lost")
     void aListOfValuesIsReadAgainWhenBothCopiesAreLost() {
-        var sql = """
+        assertOutlivesBothCopies("""
             SELECT a.id, b.id FROM (VALUES (3), (7000)) s(account)
-            JOIN hops a ON a.src = s.account JOIN hops b ON b.src = a.dst""";
-        var expected = withTables(1, sql).answer();
+            JOIN hops a ON a.src = s.account JOIN hops b ON b.src = a.dst""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RING_OF_PAIRS, TRACE})
+    void aStageThatMakesNoChoiceIsComputedAgain(String sql) {
+        spark.conf().set("spark.hypercube.eager", true);
+        assertOutlivesBothCopies(sql.replace("SELECT * FROM two UNION ALL ", ""));
+    }
+
+    @Test
+    @KnownIssue(name = "stage-not-computed-again", failsWith = "Every copy was lost")
+    void soIsOneThatIsReadWithoutAJoin() {
+        spark.conf().set("spark.hypercube.eager", true);
+        assertOutlivesBothCopies(TRACE);
+    }
+
+    /** Its stored rows and the layout go once the query has been reduced, as they do when two executors are lost. */
+    private void assertOutlivesBothCopies(String sql) {
+        var calm = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        var expected = calm.answer();
+        int tables = tablesIn(calm.report().estimate());
+        assertTrue(tables > 0, calm.report().estimate()::text);
         var blocks = spark.sparkContext().env().blockManager();
         int firstRdd = spark.sparkContext().newRddId();
         var hasStruck = new AtomicBoolean();
         try (var watch = Hypercube.watch(spark, estimate -> {
-            if (tablesIn(estimate) == 0 || hasStruck.getAndSet(true)) return;
+            if (tablesIn(estimate) < tables || hasStruck.getAndSet(true)) return;
             var stored = blocks.getMatchingBlockIds(block -> block instanceof RDDBlockId id && id.rddId() > firstRdd);
             assertTrue(stored.nonEmpty(), "Nothing was stored");
             CollectionConverters.asJava(stored).forEach(block -> blocks.removeBlock(block, true));
@@ -143,9 +163,11 @@ class ComputedTablesTest {
             })
     void aGroupRaisesNoErrorThatTheQueryWouldNot(String value, String condition) {
         spark.conf().set("spark.hypercube.eager", true);
-        withTables(0, """
+        var sql = """
                 WITH g AS (SELECT src, dst, max(day) AS day, %s AS x FROM hops GROUP BY 1, 2)
-                SELECT a.src, b.day FROM g a JOIN g b ON b.src = a.dst AND b.day > a.day WHERE %s""".formatted(value, condition));
+                SELECT a.src, b.day FROM g a JOIN g b ON b.src = a.dst AND b.day > a.day WHERE %s""".formatted(value, condition);
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertFalse(outcome.answer().rows().isEmpty());
     }
 
     @Test

@@ -86,13 +86,15 @@ class ExcludedRowsTest {
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 
+    /** Spark itself fails on this key if the join's left side is ready first. So it is asked without the term, which is 0. */
     @Test
     void aSingleTaskMayDrawRandomValuesInItsJoinKey() {
         var sql = """
             SELECT t.id FROM t JOIN quarantine q ON q.id = t.src WHERE t.src + floor(rand()) IN (
               SELECT u.src FROM t u JOIN quarantine v ON v.id = u.src)""";
-        assertAnswered(sql, () -> Outcome.of(spark, sql));
-        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+        var plain = sql.replace(" + floor(rand())", "");
+        assertAnswered(plain, () -> Outcome.of(spark, sql));
+        assertAnswered(plain, () -> Outcome.inABatch(spark, sql));
     }
 
     @ParameterizedTest
@@ -194,8 +196,11 @@ class ExcludedRowsTest {
         }
     }
 
+    /** Whether Spark meets a bad row can depend on which of its stages ends first, so only the engine runs with ANSI's errors. */
     private void assertAnswered(String sql, Supplier<Outcome> run) {
+        spark.conf().set("spark.sql.ansi.enabled", false);
         var expected = Outcome.pairwise(spark, sql);
+        spark.conf().set("spark.sql.ansi.enabled", true);
         assertFalse(expected.rows().isEmpty());
         assertDoesNotThrow(run::get).assertAnswer(expected);
     }

@@ -1,5 +1,6 @@
 package hypercube.spark;
 
+import hypercube.spark.driver.DriverRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,12 @@ public record ExecutorProcesses(SparkSession cluster) {
     public Set<String> ids() {
         return Set.copyOf(CollectionConverters.asJava(new SparkSchedulerState(cluster.sparkContext()).locations())
                 .keySet());
+    }
+
+    /** Waits until so many have run a task of ours. A query waits only seconds for that, and then plans without them. */
+    void awaitGreeted(int count) throws Exception {
+        var runtime = DriverRuntime.of(cluster.sparkContext());
+        Eventually.holds("all have come", () -> runtime.greetExecutors().size() == count && ids().size() == count);
     }
 
     /** Returns whether it was alive, once it is dead. */

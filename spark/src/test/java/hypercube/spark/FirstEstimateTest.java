@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -171,7 +170,6 @@ class FirstEstimateTest {
 
     /** Spark looks for the values by a query of its own, before the pivot has a plan. */
     @Test
-    @KnownIssue(name = "pivot-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
     void whenAPivotLooksForItsValues() {
         var told = new CopyOnWriteArrayList<Long>();
         try (var watch = Hypercube.watch(spark, estimate -> told.add(estimate.rows()))) {
@@ -242,7 +240,6 @@ class FirstEstimateTest {
 
     /** One account sends half of the payments and another gets half, but no path goes through either. */
     @Test
-    @KnownIssue(name = "bound-says-nothing", failsWith = "says nothing")
     void aBoundOverALongJoinWithHotKeysStillTellsSomething() {
         Snapshots.define(
                 spark,

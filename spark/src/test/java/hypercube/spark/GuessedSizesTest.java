@@ -131,6 +131,7 @@ class GuessedSizesTest {
         Hypercube.expect(query);
         try (var scope = Hypercube.scope(spark);
                 var watch = Hypercube.watch(spark, estimate -> {})) {
+            query.queryExecution().toRdd();
             var reduced = (SparkPlan)
                     query.queryExecution().executedPlan().innerChildren().head();
             var wide =

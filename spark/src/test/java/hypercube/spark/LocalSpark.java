@@ -75,6 +75,7 @@ public final class LocalSpark {
         all.put("spark.executor.memory", heapMib + "m");
         all.put("spark.executor.extraClassPath", classPath.collect(joining(File.pathSeparator)));
         all.put("spark.scheduler.minRegisteredResourcesRatio", 1);
+        all.put("spark.scheduler.maxRegisteredResourcesWaitingTime", "4m");
         all.put("spark.cores.max", executors * cores);
         return start("local-cluster[%d,%d,%d]".formatted(executors, cores, heapMib), all);
     }

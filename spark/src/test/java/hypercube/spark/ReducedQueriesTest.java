@@ -65,7 +65,9 @@ class ReducedQueriesTest {
             sql.append(" ANTI JOIN t u%1$d ON u%1$d.src = a.dst AND u%1$d.id = %1$d".formatted(join));
         }
         var spark = batch(LocalSpark.session(Map.of("spark.hypercube.eager", true)), sql.toString());
-        assertEquals(0, reduced(spark, sql.toString()).singleCells());
+        var outcome = Outcome.of(spark, sql.toString());
+        assertEquals(32, outcome.report().estimate().scans().size());
+        assertEquals(0, outcome.singleCells());
     }
 
     @Test

@@ -55,7 +55,7 @@ class RelayingExecutorsTest {
 
     @BeforeEach
     void awaitExecutors() throws Exception {
-        Eventually.holds("all have come", () -> executors.ids().size() == EXECUTORS);
+        executors.awaitGreeted(EXECUTORS);
         Hops.defineIn(spark);
         expected = Outcome.pairwise(spark, RINGS);
         var edges = "SELECT id AS src, id - id % 3 + (id + 1) % 3 AS dst, hash(id) AS mark FROM range(150000)";
@@ -72,6 +72,16 @@ class RelayingExecutorsTest {
     void tilesAreRelayedAndTheirSecondHopIsCounted() {
         var outcome = Outcome.of(inAGrid(), TRIANGLES).assertAnswer(Outcome.pairwise(spark, TRIANGLES));
         assertEquals(1, crossings(outcome.assertOneRound()), 0.12);
+    }
+
+    @Test
+    void aLargeCellFetchesItsTilesDirectly() {
+        var wide = "SELECT *, repeat(md5(string(mark)), 5) AS memo FROM edges";
+        Snapshots.hold(spark.sql(wide), 2 * EXECUTORS).createOrReplaceTempView("edges");
+        var sql = TRIANGLES.replace("a.mark ^ b.mark ^ c.mark", "crc32(a.memo || b.memo || c.memo)");
+        spark.conf().set("spark.hypercube.workers", 1);
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(0.75, crossings(outcome.assertOneRoundWithReserve()), 0.05);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.spark.recognise.Repeatability;
+import hypercube.spark.recognise.SharedSubplan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ class RepeatedChoicesTest {
         Hops.defineIn(spark);
     }
 
-    /** Two copies often agree by luck, so the test also holds that no scan has been given rows of its own. */
+    /** Two copies often agree by luck, so the test also holds that the choice is made by one stage. */
     @ParameterizedTest
     @ValueSource(strings = {"""
                 SELECT count(*), min(legs) FROM (
@@ -46,12 +48,28 @@ class RepeatedChoicesTest {
                 SELECT count(*) FROM ranked a JOIN ranked b USING (id, n) JOIN hops c ON c.src = a.dst""", """
                 WITH top AS (SELECT id FROM hops ORDER BY currency LIMIT 20)
                 SELECT count(*) FROM hops WHERE id IN (SELECT id FROM top) AND id <= (SELECT max(id) FROM top)"""})
-    void aBatchDoesNotReduceAQueryThatChoosesInTwoPlaces(String sql) {
+    void aBatchMakesOnceAChoiceThatIsReadInTwoPlaces(String sql) {
         var query = spark.sql(sql);
         Hypercube.expect(query);
         Outcome.of(spark, () -> query).assertAnswer(Outcome.pairwise(spark, sql));
-        var plan = query.queryExecution().executedPlan().toString();
-        assertFalse(plan.contains("ReducedQuery"), plan);
+        var plan = query.queryExecution().optimizedPlan();
+        assertEquals(1, SharedSubplan.allIn(plan).size(), plan::toString);
+        assertFalse(plan.exists(Repeatability::mayVary), plan::toString);
+    }
+
+    /** Here the sum is written out twice, and its copies differ. The table of flags is still read from the layout. */
+    @Test
+    void aChoiceThatIsNoStageReadsItsTablesAsSparkDoes() {
+        var sql = """
+                SELECT count(*) FROM (SELECT day, sum(sqrt(id)) AS total FROM hops GROUP BY day) t
+                JOIN flags a ON a.flag = t.day JOIN flags b ON b.flag = a.account
+                WHERE total = (SELECT max(own) FROM (SELECT sum(sqrt(id)) AS own FROM hops WHERE id >= 0 GROUP BY day))""";
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(
+                List.of(2500L, 2500L),
+                outcome.report().estimate().scans().stream()
+                        .map(scan -> Math.max(2500, scan.rows()))
+                        .toList());
     }
 
     @Test

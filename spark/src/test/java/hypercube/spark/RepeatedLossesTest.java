@@ -6,7 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.report.JoinException;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.spark.batch.SurvivorRdd;
 import hypercube.spark.driver.JoinRdd;
 import hypercube.spark.executor.DriverRequest;
@@ -19,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.Lineage;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import scala.Option;
+import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Map$;
 import scala.collection.immutable.Map.Map1;
 import scala.jdk.javaapi.CollectionConverters;
@@ -57,7 +60,7 @@ class RepeatedLossesTest {
                             SurvivorRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
                     .service();
             var locate = new DriverRequest.LocateSurvivors(0);
-            var failure = assertThrows(JoinException.class, () -> {
+            var failure = assertThrows(CodedException.class, () -> {
                 for (int fetch = 0; fetch < MANY; fetch++) {
                     Eventually.holds("they are found", () -> ((Option<?>) service.answer(locate)).isDefined());
                     var location = (SurvivorLocation) ((Option<?>) service.answer(locate)).get();
@@ -65,7 +68,7 @@ class RepeatedLossesTest {
                             new DriverRequest.SurvivorsUnreadable(location.survivors(), "none", "Java heap space"));
                 }
             });
-            assertEquals(JoinException.Code.WORKERS_LOST, failure.code());
+            assertEquals(ErrorCode.WORKERS_LOST, failure.code());
         }
     }
 
@@ -90,11 +93,28 @@ class RepeatedLossesTest {
                 assertDoesNotThrow(survivesALoss);
                 assertDoesNotThrow(survivesALoss);
                 assertEquals(
-                        JoinException.Code.WORKERS_LOST,
-                        assertThrows(JoinException.class, survivesALoss).code());
+                        ErrorCode.WORKERS_LOST,
+                        assertThrows(CodedException.class, survivesALoss).code());
                 assertEquals(1.5 * told, watch.report().layoutRows());
             }
         }
+    }
+
+    /** The driver's checksums are falsified, which looks the same as a scan that has given its rows in another order. */
+    @Test
+    void shardsAreKeptUnlessOneHasComeOutDifferently() throws Exception {
+        spark.conf().set("spark.hypercube.shards", 4);
+        var expected = Outcome.pairwise(spark, PAIRS);
+        long whole = Outcome.inABatch(spark, PAIRS).report().layoutRows();
+        BatchLayouts.of(spark).ready().get().halt("A link was cut");
+        assertEquals(0, Outcome.of(spark, PAIRS).assertAnswer(expected).report().layoutRows());
+
+        var generation = BatchLayouts.of(spark).ready().get();
+        var digests = (IndexedSeq<?>) FieldUtils.readField(generation, "digests", true);
+        FieldUtils.writeField(generation, "digests", digests.reverse(), true);
+        generation.halt("A link was cut");
+        assertEquals(
+                whole, Outcome.of(spark, PAIRS).assertAnswer(expected).report().layoutRows());
     }
 
     /** A task that maps a split again is declined if that split is another join's output, whose cells are elsewhere. */
@@ -206,8 +226,8 @@ class RepeatedLossesTest {
             context.unpersistRDD(stored.id(), true);
 
             var failure = assertThrows(Exception.class, stored::count);
-            var coded = ExceptionUtils.throwableOfType(failure, JoinException.class);
-            assertEquals(JoinException.Code.WORKERS_LOST, coded == null ? null : coded.code(), failure::getMessage);
+            var coded = ExceptionUtils.throwableOfType(failure, CodedException.class);
+            assertEquals(ErrorCode.WORKERS_LOST, coded == null ? null : coded.code(), failure::getMessage);
         }
     }
 

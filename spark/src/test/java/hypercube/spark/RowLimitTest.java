@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,7 +61,6 @@ class RowLimitTest {
 
     /** Each of four tasks sends its 5,000 first rows to the one that chooses among them. */
     @Test
-    @KnownIssue(name = "limit-moves-uncounted-rows", failsWith = "The query has passed its limit")
     void soIsASortWithALargeLimit() throws Exception {
         var fetched = new AtomicLong();
         var listener = new SparkListener() {

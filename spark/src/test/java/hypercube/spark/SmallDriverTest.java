@@ -2,15 +2,17 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.schedule.RoundDemand;
 import hypercube.core.shuffle.MemoryBudget;
 import hypercube.spark.driver.DriverRuntime;
 import hypercube.spark.executor.ExecutorRuntime;
 import hypercube.spark.fuzz.Snapshots;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSession;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 @Tag("slow")
 @Timeout(300)
 class SmallDriverTest {
+    private static final Semaphore ADMITTED = new Semaphore(0);
+
     private static SparkSession driver;
 
     private final SparkSession spark = driver.newSession();
@@ -53,8 +57,8 @@ class SmallDriverTest {
     @Test
     void aJoinThatWasNotReadToItsEndKeepsNoOtherWaiting() throws Exception {
         var pairs = "FROM range(20000) x JOIN range(20000) y ON x.id % 1000 = y.id % 1000";
-        assertTrue(admitsALargeJoinAfter("SELECT count(*) " + pairs));
-        assertTrue(admitsALargeJoinAfter("SELECT EXISTS (SELECT 1 " + pairs + ")"), "The finished join still counts");
+        assertALargeJoinIsAdmittedAfter("SELECT count(*) " + pairs);
+        assertALargeJoinIsAdmittedAfter("SELECT EXISTS (SELECT 1 " + pairs + ")");
     }
 
     /** No task stops early here. The join's second partition is never asked for. */
@@ -62,19 +66,13 @@ class SmallDriverTest {
     void aJoinOfWhichOnePartitionWasReadKeepsNoOtherWaiting() throws Exception {
         spark.conf().set("spark.hypercube.workers", 4);
         spark.conf().set("spark.hypercube.slices", 2);
-        var large = DriverRuntime.of(spark.sparkContext()).traffic().enter();
-        var admission = new FutureTask<Void>(() -> large.admit(() -> 100L, 100), null);
         try (var query = Hypercube.scope(spark)) {
             var pairs = spark.sql(
                             "SELECT x.id, y.id FROM range(2000) x JOIN range(2000) y ON x.id % 1000 = y.id % 1000")
                     .javaRDD();
             assertTrue(pairs.getNumPartitions() > 1);
             pairs.collectPartitions(new int[] {0});
-            new Thread(admission).start();
-            Eventually.holds("it is admitted", admission::isDone);
-        } finally {
-            admission.cancel(true);
-            large.leave();
+            assertALargeJoinIsAdmitted();
         }
     }
 
@@ -132,25 +130,31 @@ class SmallDriverTest {
         assertTrue(outcome.report().estimate().text().contains("A shard would take"));
     }
 
-    private boolean admitsALargeJoinAfter(String sql) throws Exception {
-        var large = DriverRuntime.of(spark.sparkContext()).traffic().enter();
-        var asked = new AtomicInteger();
-        var admission = new FutureTask<Void>(
-                () -> large.admit(
-                        () -> {
-                            asked.incrementAndGet();
-                            return 100L;
-                        },
-                        100),
-                null);
+    private void assertALargeJoinIsAdmittedAfter(String sql) throws Exception {
         try (var query = Hypercube.scope(spark)) {
             spark.sql(sql).collect();
+            assertALargeJoinIsAdmitted();
+        }
+    }
+
+    /** A task runs meanwhile, since nobody is kept from a cluster that idles. */
+    private void assertALargeJoinIsAdmitted() throws Exception {
+        String state = Hypercube.scheduler(spark.sparkContext()).describe().join();
+        assertFalse(state.contains("is mapped"), "A join that seems unread is forgotten anyway, after a while");
+        var busy = spark.range(0, 1, 1, 1).javaRDD().foreachAsync(id -> ADMITTED.acquire());
+        try (var large = Hypercube.scheduler(spark.sparkContext()).openRound("large")) {
+            var admission =
+                    new FutureTask<>(() -> large.await(new RoundDemand(1, 1, 1, 1L << 40, Map.of(), false, false)));
             new Thread(admission).start();
-            Eventually.holds("it is admitted or keeps waiting", () -> admission.isDone() || asked.get() > 20);
-            return admission.isDone();
+            try {
+                Eventually.holds("it is admitted", admission::isDone);
+                assertTrue(admission.get());
+            } finally {
+                admission.cancel(true);
+            }
         } finally {
-            admission.cancel(true);
-            large.leave();
+            ADMITTED.release();
+            busy.get();
         }
     }
 

@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import org.apache.spark.SparkException;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
@@ -25,6 +25,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +50,11 @@ class SmallExecutorsTest {
     @AfterAll
     static void stopExecutors() {
         cluster.stop();
+    }
+
+    @BeforeEach
+    void awaitExecutors() throws Exception {
+        new ExecutorProcesses(cluster).awaitGreeted(2);
     }
 
     @Test
@@ -149,10 +155,7 @@ class SmallExecutorsTest {
         }
     }
 
-    private List<String> executors() {
-        return Stream.of(spark.sparkContext().statusTracker().getExecutorInfos())
-                .map(executor -> executor.host() + ":" + executor.port())
-                .sorted()
-                .toList();
+    private Set<String> executors() {
+        return new ExecutorProcesses(cluster).ids();
     }
 }

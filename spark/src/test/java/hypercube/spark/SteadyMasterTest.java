@@ -1,6 +1,8 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,8 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.deploy.ApplicationDescription;
 import org.apache.spark.deploy.Command;
 import org.apache.spark.deploy.DeployMessages;
+import org.apache.spark.deploy.ExecutorDescription;
+import org.apache.spark.deploy.ExecutorState;
 import org.apache.spark.deploy.master.RecoveryState;
 import org.apache.spark.deploy.master.WorkerInfo;
 import org.apache.spark.deploy.master.WorkerState;
@@ -42,7 +46,8 @@ class SteadyMasterTest {
     private final SecurityManager security =
             new SecurityManager(conf, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE());
     private final RpcEnv env = RpcEnv.create("master", HOST, 0, conf, security, false);
-    private final RpcEndpointRef master = env.setupEndpoint("Master", new SteadyMaster(env, 0, security, conf));
+    private final SteadyMaster endpoint = new SteadyMaster(env, 0, security, conf);
+    private final RpcEndpointRef master = env.setupEndpoint("Master", endpoint);
     private final List<RpcEnv> processes = new ArrayList<>();
 
     private record SilentEndpoint(RpcEnv rpcEnv) implements RpcEndpoint {}
@@ -70,6 +75,21 @@ class SteadyMasterTest {
         assertEquals(WorkerState.UNKNOWN(), workerAfter(master, register).state());
         var executors = new DeployMessages.WorkerSchedulerStateResponse(WORKER, none(), none());
         assertEquals(WorkerState.ALIVE(), workerAfter(master, executors).state());
+    }
+
+    /** It was cut off while this master took the lead, and hears of that only after it has registered anew. */
+    @Test
+    void aWorkersLateListOfExecutorsTakesNoMoreOfItsCores() {
+        workerAfter(master, workerIn(env));
+        master.send(driverIn(env, "gateway"));
+        String application = stateOf(master).activeApps()[0].id();
+        assertEquals(1, stateOf(master).workers()[0].coresUsed());
+
+        var executor = new DeployMessages.WorkerExecutorStateResponse(
+                new ExecutorDescription(application, 0, 0, 1, 1024, ExecutorState.RUNNING()), Map$.MODULE$.empty());
+        var late = new DeployMessages.WorkerSchedulerStateResponse(
+                WORKER, CollectionConverters.asScala(List.of(executor)).toList(), none());
+        assertEquals(1, workerAfter(master, late).coresUsed());
     }
 
     @Test
@@ -100,6 +120,27 @@ class SteadyMasterTest {
         reportLostConnection(successor.address());
         assertEquals(1, stateOf(master).activeApps().length);
         assertEquals(1, stateOf(master).completedApps().length);
+    }
+
+    /** Twenty looks make one patience. */
+    @Test
+    void aLeaderGivesWayOnceItsSupervisorHasFallenSilent() {
+        look(100);
+        assertFalse(endpoint.supervisorLost().isDone(), "It has never had one");
+        for (int round = 0; round < 3; round++) {
+            master.send(SteadyMaster.Supervised$.MODULE$);
+            look(50);
+            assertFalse(endpoint.supervisorLost().isDone());
+        }
+        look(11);
+        assertTrue(endpoint.supervisorLost().isDone());
+    }
+
+    private void look(int times) {
+        for (int look = 0; look < times; look++) {
+            master.send(SteadyMaster.Look$.MODULE$);
+        }
+        stateOf(master);
     }
 
     /** All say that they are at one host, so two with the same port pass for a process and its successor. */

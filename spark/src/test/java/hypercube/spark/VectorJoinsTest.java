@@ -24,6 +24,7 @@ import org.apache.spark.sql.execution.joins.BaseJoinExec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs random joins with Spark's operators and with ours. More seeds: {@code -Dseeds=40}. */
 @Tag("slow")
@@ -72,6 +73,22 @@ class VectorJoinsTest {
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 4));
+    }
+
+    /** No side of these comparisons reads only one input. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "abs(a.since - b.since) <= 3",
+                "b.k - 2 * a.since BETWEEN -1 AND 1",
+                "a.until - b.k > 60 AND a.id + b.id > 9"
+            })
+    void aBandOfDifferencesLosesNoPair(String band) {
+        SparkSession spark = session(1);
+        String sql = "SELECT a.id, b.id FROM a LEFT JOIN b ON a.small = b.small AND " + band;
+        List<String> ours = sorted(spark.sql(sql));
+        spark.conf().set("spark.hypercube.vector", false);
+        assertTrue(ours.equals(sorted(spark.sql(sql))), sql);
     }
 
     @ParameterizedTest

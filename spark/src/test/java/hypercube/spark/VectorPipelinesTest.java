@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reduced queries run on vector operators, among Spark's generated loops, and give what they give without them. */
@@ -71,6 +72,127 @@ class VectorPipelinesTest {
         String plan = assertSameRows(
                 "SELECT owner, count(*), count(DISTINCT kind) FROM owned_%s GROUP BY owner".formatted(type));
         assertFalse(plan.contains("Exchange"), plan);
+        for (String copying : List.of(
+                "count(DISTINCT kind), count(DISTINCT kind %% 2), sum(kind), sort_array(collect_list(kind)) FROM owned_%s GROUP BY owner",
+                "count(DISTINCT kind), count(DISTINCT kind + 1) FILTER (WHERE kind > 0) FROM owned_%s GROUP BY owner",
+                "kind, count(*), count(DISTINCT kind %% 2) FROM owned_%s GROUP BY owner, ROLLUP (kind)",
+                "kind, collect_list(kind), rank() OVER (PARTITION BY owner ORDER BY kind) FROM owned_%s GROUP BY kind, owner")) {
+            assertSameRows("SELECT owner, " + copying.formatted(type));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, lag(amount) OVER (PARTITION BY payer ORDER BY at, id) FROM pays",
+                "SELECT id, rank() OVER (PARTITION BY amount, payer ORDER BY at DESC), sum(id) OVER (PARTITION BY payer) FROM pays",
+                "SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY payee ORDER BY amount, id) AS n FROM pays) WHERE n < 3",
+                "SELECT payer, max(payee), max(n) FROM (SELECT *, count(*) OVER (PARTITION BY payer ORDER BY id) AS n FROM pays) GROUP BY payer",
+                "SELECT id, collect_list(id) OVER (PARTITION BY payer ORDER BY id ROWS 2 PRECEDING) FROM pays"
+            })
+    void sortsAWindowsRowsWithinEachKey(String query) {
+        String plan = finalPart(assertSameRows(query));
+        assertTrue(plan.contains("KeySort"), plan);
+        assertFalse(plan.contains("Exchange"), plan);
+    }
+
+    @Test
+    void keepsAnOrderThatAWindowsSortHadGiven() {
+        spark.conf().set("spark.hypercube.vector", true);
+        List<Row> rows = spark.sql("""
+                        SELECT payer, id, count(*) OVER (PARTITION BY payer ORDER BY id) AS n FROM pays SORT BY payer, id""")
+                .selectExpr("spark_partition_id()", "coalesce(payer, '')")
+                .collectAsList();
+        for (int at = 1; at < rows.size(); at++) {
+            Row before = rows.get(at - 1);
+            Row row = rows.get(at);
+            assertTrue(before.getInt(0) != row.getInt(0) || before.getString(1).compareTo(row.getString(1)) <= 0);
+        }
+    }
+
+    /** The one side lies by the join's key, with NULL and a heavy key among them. The other does too, or is sent to it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            0; (SELECT payee AS who, count(*) FROM outs GROUP BY payee)
+            1; (SELECT nullif(if(id % 50 = 0, 'hub', 'a' || id), 'a7') AS who FROM range(999))
+            1; (SELECT 'a' || floor(sum(id * 1d)) AS who FROM range(0, 999, 1, 1) GROUP BY id)
+            """)
+    void joinsWhereOneSideLies(int exchangesToShards, String other) {
+        String plan = finalPart(assertSameRows(
+                "SELECT * FROM (SELECT payer, count(*) FROM pays GROUP BY payer) FULL JOIN %s ON payer = who"
+                        .formatted(other)));
+        assertEquals(exchangesToShards, plan.split("Exchange shardpartitioning", -1).length - 1, plan);
+        assertFalse(plan.contains("Exchange hashpartitioning(payer"), plan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT n, total, count(*), max(payer) FROM (SELECT payer, count(*) AS n, sum(amount) * 1e20BD AS total FROM pays GROUP BY payer) GROUP BY n, total",
+                "SELECT n, max(array(payer)), count(*) FROM (SELECT payer, count(*) AS n FROM pays GROUP BY payer UNION ALL SELECT 'x', id FROM range(5)) GROUP BY n",
+                "SELECT n, rank() OVER (PARTITION BY n * 1d ORDER BY payer) FROM (SELECT payer, count(*) AS n FROM pays GROUP BY payer)",
+                "SELECT count(*), sum(id) FROM (SELECT id, rank() OVER (PARTITION BY id % 99 ORDER BY id DIV 300) AS n FROM range(0, 150000, 1, 2)) WHERE n < 3",
+                "SELECT count(*), sum(id) FROM (SELECT id, row_number() OVER (PARTITION BY id % 70000 ORDER BY -id) AS n FROM range(0, 300000, 1, 2)) WHERE n < 2",
+                "SELECT id % 3, median(hash(id) % 999), percentile(id % 77 / 7, 0.31) FROM range(0, 1200000, 1, 2) GROUP BY 1",
+                "SELECT count(*) FROM (SELECT payer FROM pays GROUP BY payer LIMIT 500 OFFSET 30)"
+            })
+    void exchangesWords(String query) {
+        String plan = assertSameRows(query);
+        assertTrue(plan.contains("WordExchange"), plan);
+    }
+
+    @Test
+    void readsAnExchangeOfWordsTwiceInAPlanThatIsNotAdaptive() {
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        try {
+            String plan = assertSameRows("""
+                    WITH sizes AS (SELECT id % 9 AS k, count(*) AS n FROM pays GROUP BY 1)
+                    SELECT * FROM sizes a FULL JOIN sizes b ON a.k = b.k AND a.n < b.n + b.k""");
+            assertTrue(plan.contains("ReusedExchange"), plan);
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"payer", "id % 90"})
+    void sortsASmallResultInOneTask(String key) {
+        spark.conf().set("spark.hypercube.vector", true);
+        var frame = spark.sql("SELECT count(*) AS n, max(payee) FROM pays GROUP BY %s ORDER BY n".formatted(key));
+        List<Long> counts =
+                frame.collectAsList().stream().map(row -> row.getLong(0)).toList();
+        assertEquals(counts.stream().sorted().toList(), counts);
+        assertEquals(6000, counts.stream().mapToLong(count -> count).sum());
+        String plan = frame.queryExecution().executedPlan().toString().split("== Initial Plan ==")[0];
+        assertFalse(plan.contains("rangepartitioning") || plan.contains("SortAggregate"), plan);
+    }
+
+    /** With this setting, which is on in plain Spark, no exchange follows a union of branches that are partitioned alike. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id % 9", "1"})
+    void aUnionKeepsThePartitioningThatSparkReliesOn(String key) {
+        String setting = "spark.sql.unionOutputPartitioning";
+        String before = spark.conf().get(setting);
+        spark.conf().set(setting, true);
+        try {
+            String branch = key.equals("1")
+                    ? "SELECT 1 AS k, count(*) AS n FROM pays WHERE %s"
+                    : "SELECT id %% 9 AS k, count(*) AS n FROM pays WHERE %s GROUP BY 1";
+            assertSameRows("SELECT k, sum(n) FROM (%s UNION ALL %s) GROUP BY k"
+                    .formatted(branch.formatted("amount < 50"), branch.formatted("amount > 20")));
+        } finally {
+            spark.conf().set(setting, before);
+        }
+    }
+
+    /** An array is compared as the row of its fields is, and no rule takes it apart. */
+    @Test
+    void countsDistinctRowsByTheirFields() {
+        String query =
+                "SELECT id %% 5, count(DISTINCT %s(nullif(id %% 3, 1), nullif(id %% 4, 2), id %% 2)) FROM pays GROUP BY 1";
+        Result byFields = run(query.formatted(""), true);
+        assertEquals(run(query.formatted("array"), false).rows(), byFields.rows());
+        assertFalse(byFields.plan().contains("only Spark can compare"), byFields::plan);
     }
 
     @Test
@@ -82,8 +204,22 @@ class VectorPipelinesTest {
     @Test
     void thePlanSaysWhyAnOperatorStaysSparks() {
         String plan = assertSameRows(
-                "SELECT m, count(*) FROM (SELECT median(amount) AS m FROM pays GROUP BY payer) GROUP BY m");
+                "SELECT m, count(*) FROM (SELECT approx_count_distinct(amount) AS m FROM pays GROUP BY payer) GROUP BY m");
         assertTrue(plan.contains("has no vector aggregate"), plan);
+    }
+
+    @Test
+    void andSoDoesTheReport() {
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            run(
+                    "SELECT n, hll_sketch_agg(payer) FROM (SELECT payer, count(*) AS n FROM pays GROUP BY payer) GROUP BY n",
+                    true);
+            var operators = watch.report().operators();
+            assertTrue(operators.vectorOperators() > 0, operators::toString);
+            assertEquals(
+                    List.of("ObjectHashAggregate: hll_sketch_agg giving BINARY has no vector aggregate"),
+                    operators.rowOperators());
+        }
     }
 
     private static String assertSameRows(String query) {
@@ -93,6 +229,10 @@ class VectorPipelinesTest {
         assertTrue(actual.plan().contains("VectorPipeline"), actual::plan);
         assertEquals(expected.rows(), actual.rows());
         return actual.plan();
+    }
+
+    private static String finalPart(String adaptivePlan) {
+        return adaptivePlan.substring(adaptivePlan.indexOf("ReducedQuery")).split("== Initial Plan ==")[0];
     }
 
     private static Result run(String query, boolean withVectors) {

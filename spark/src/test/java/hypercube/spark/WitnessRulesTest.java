@@ -76,7 +76,9 @@ class WitnessRulesTest {
     @Test
     void aBranchWithAComputedKeyStopsItsNeighboursReduction() {
         var hop = "SELECT src, at FROM pay UNION ALL SELECT src + 1, at FROM cash";
-        assertEquals(List.of(), scans(FROM_THE_SEED.formatted(hop)));
+        var scans = scans(FROM_THE_SEED.formatted(hop));
+        assertEquals(3, scans.size());
+        scans.forEach(scan -> assertTrue(scan.remark().startsWith("not thinned"), scan::toString));
     }
 
     /** Our own drivers keep Spark from telling how a union is partitioned. */

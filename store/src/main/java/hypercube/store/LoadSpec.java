@@ -1,26 +1,26 @@
 package hypercube.store;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.input.CsvOptions;
 import hypercube.store.input.FileListing;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 
 /**
  * A request for one new version. Tables that it does not name carry over.
  *
- * @param key if an earlier load had the same, its version is returned and nothing is loaded
  * @param sources a table may be named several times, and then gets the rows of all its paths
  * @param csv holds for all CSV files of the load
  */
-public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources, CsvOptions csv) {
+public record LoadSpec(Mode mode, PublishConditions conditions, List<Source> sources, CsvOptions csv) {
     public enum Mode {
         REPLACE,
         /** Adds to a table with the same columns, or starts one. */
-        APPEND
+        APPEND,
+        /** The same, but the table gains the columns and the wider types that the files have. */
+        EVOLVE
     }
 
     /**
@@ -30,12 +30,7 @@ public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources, Cs
      */
     public record Source(String table, String path, Optional<FileListing.Size> expected) {
         public Source {
-            if (!table.matches("[\\p{L}\\p{N}_-]{1,128}")) {
-                throw new CodedException(
-                        ErrorCode.BAD_OPTION,
-                        "'%s' cannot name a table; use up to 128 letters, digits, '_' and '-'.".formatted(table));
-            }
-            table = table.toLowerCase(Locale.ROOT);
+            table = TableName.valid(table);
         }
 
         public Source(String table, String path) {
@@ -58,12 +53,11 @@ public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources, Cs
         if (sources.isEmpty()) {
             throw new CodedException(ErrorCode.BAD_OPTION, "A load needs at least one TABLE=PATH.");
         }
-        key.ifPresent(LoadSpec::requireValidKey);
         sources = List.copyOf(sources);
     }
 
     public LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
-        this(mode, key, sources, CsvOptions.NONE);
+        this(mode, new PublishConditions(key, Optional.empty()), sources, CsvOptions.NONE);
     }
 
     /** Bytes that do not decode all become U+FFFD, so different keys with such bytes would be taken for one. */

@@ -1,8 +1,8 @@
 package hypercube.store;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
@@ -12,6 +12,7 @@ import hypercube.store.version.VersionPins;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -24,11 +25,14 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
     /** Returns how many files it deleted. */
     long collect() throws IOException {
         // The order is the proof. A load whose folder is listed and whose transaction is then closed has published
-        // already, or never will. Any later version is made of the files of the latest one seen here, and of loads left
-        // alone here.
+        // already, or never will. Any later version is made of the files of the latest one seen here, of loads left
+        // alone here, and of versions that a rollback has borrowed.
         List<StoreDisk.Entry> loads = disk.list(LoadTransaction.DATA);
         disk.catchUp(LoadTransaction.DATA);
         Set<String> open = LoadTransaction.open(disk);
+        if (LoadTransaction.isAnyRestoring(disk, open)) {
+            return 0;
+        }
         NavigableSet<String> needed = neededFiles();
 
         long deleted = 0;
@@ -43,7 +47,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
     private NavigableSet<String> neededFiles() throws IOException {
         Set<Snapshot> seen = new HashSet<>();
         NavigableSet<String> files = new TreeSet<>();
-        Deque<LoadVersion> versions = new ArrayDeque<>(history.readable());
+        Deque<LoadVersion> versions = new ArrayDeque<>(readableOrBorrowed());
         versions.addAll(pins.held());
         while (!versions.isEmpty()) {
             LoadVersion version = versions.remove();
@@ -55,18 +59,25 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
                     }
                 }
             } catch (FileNotFoundException missing) {
-                List<LoadVersion> readable = history.readable();
-                if (readable.contains(version)) {
+                if (readableOrBorrowed().contains(version)) {
                     throw new CodedException(
                             ErrorCode.CORRUPT_STORE,
                             "Version %d has lost a file: %s".formatted(version.number(), missing.getMessage()),
                             missing);
                 }
                 // A rival has expired and collected it. Its files may live on in versions that are newer than any seen.
-                versions.addAll(readable);
+                versions.addAll(readableOrBorrowed());
             }
         }
         return files;
+    }
+
+    /** A rollback to a version that the first list lacks began before it, and so is in the second or has reached the third. */
+    private List<LoadVersion> readableOrBorrowed() throws IOException {
+        List<LoadVersion> versions = new ArrayList<>(history.readable());
+        versions.addAll(LoadTransaction.borrowed(disk, history));
+        versions.addAll(history.readable());
+        return versions;
     }
 
     private long sweep(String folder, NavigableSet<String> needed) throws IOException {

@@ -2,9 +2,9 @@ package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package hypercube.store;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.version.LoadVersion;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,8 +2,11 @@ package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
@@ -13,6 +16,7 @@ import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,7 +26,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -45,16 +52,21 @@ public final class Store {
     private final VersionHistory history;
     private final Leases leases;
     private final VersionPins pins;
-    private final SnapshotMetadata snapshots;
-    private final OrphanFileCollector collector;
+
+    /** These need Iceberg's classes. A site's own Spark may lack them, and then only asks whether the store is empty. */
+    private final Supplier<SnapshotMetadata> snapshots;
+
+    private final Supplier<OrphanFileCollector> collector;
+    private final Supplier<VersionPublisher> publisher;
 
     Store(StoreDisk disk, Duration leaseTerm) {
         this.disk = disk;
         this.history = new VersionHistory(disk);
         this.leases = new Leases(disk, leaseTerm);
         this.pins = new VersionPins(history, leases);
-        this.snapshots = new SnapshotMetadata(disk, history);
-        this.collector = new OrphanFileCollector(disk, history, pins, snapshots);
+        this.snapshots = Suppliers.memoize(() -> new SnapshotMetadata(disk, history));
+        this.publisher = Suppliers.memoize(() -> new VersionPublisher(disk, history, leases, pins, snapshots.get()));
+        this.collector = Suppliers.memoize(() -> new OrphanFileCollector(disk, history, pins, snapshots.get()));
     }
 
     /** The store at a path or URL. A process has one for each, so that all of its sessions share the caches. */
@@ -77,12 +89,63 @@ public final class Store {
     /** @param report is told of each table once the version is saved, unless an earlier load with the same key saved it */
     public LoadVersion load(SparkSession spark, LoadSpec load, Consumer<LoadedTable> report) {
         return onDisk(() -> {
-            migrateIfNeeded();
-            if (LoadTransaction.fenceDead(disk, leases)) {
-                collectIfPossible();
-            }
-            return new Loader(disk, history, leases, pins, snapshots).load(spark, load, report);
+            prepareToPublish();
+            return new Loader(publisher.get()).load(spark, load, report);
         });
+    }
+
+    /**
+     * Publishes one version in which a statement has changed one table, with the promises of a load.
+     *
+     * @param statement reads the pinned version, if there is one yet. It is run again if a rival changes the table first
+     */
+    public Receipt change(
+            TableName table, PublishConditions conditions, BiConsumer<TableDraft, Optional<VersionPin>> statement) {
+        return onDisk(() -> {
+            prepareToPublish();
+            return new TableEditor(publisher.get()).change(table, conditions, statement);
+        });
+    }
+
+    /** Publishes an earlier version's tables again, as a new version: the one named, or all that no analyst owns. */
+    public Receipt rollBack(long version, Optional<TableName> table, PublishConditions conditions) {
+        return onDisk(() -> {
+            prepareToPublish();
+            return new TableEditor(publisher.get()).rollBack(version, table, conditions);
+        });
+    }
+
+    /** Copies one version, or all that can be read now. Loads and expiry may go on meanwhile. */
+    public Inventory backUp(Optional<Long> version, Backup backup) {
+        for (String own : List.of(
+                LoadTransaction.DATA, VersionHistory.VERSIONS, VersionHistory.EXPIRED, "drafts", "leases", "spool")) {
+            if ((backup.folder() + "/").startsWith(disk.path(own) + "/")) {
+                throw new CodedException(ErrorCode.BAD_OPTION, "A backup cannot lie among the store's own files.");
+            }
+        }
+        return whilePinned(version, versions -> {
+            Inventory inventory = Inventory.of(versions, disk, history, snapshots.get());
+            backup.write(inventory, this::open);
+            return inventory;
+        });
+    }
+
+    /** For a backup that another process writes: lists its files, and keeps them as {@link #keep} does. */
+    public Inventory listForBackup(Optional<Long> version, String name, Duration length) {
+        return whilePinned(version, versions -> {
+            versions.forEach(kept -> keep(kept.number(), name, length));
+            return Inventory.of(versions, disk, history, snapshots.get());
+        });
+    }
+
+    /** A file of an {@link Inventory}. */
+    public InputStream open(String name) throws IOException {
+        return DiskChecksums.of(disk).open(Inventory.requireStoredFile(name));
+    }
+
+    /** Fills this store, which must be empty, with one version of a backup or with all. It may be repeated. */
+    public Inventory restore(Backup backup, Optional<Long> version) {
+        return onDisk(() -> backup.restoreInto(publisher.get(), version));
     }
 
     /** The version that a load with this key has published, even if it has expired since. */
@@ -143,14 +206,14 @@ public final class Store {
                 (pins.tryExpire(version.number()) ? expired : held).add(version.number());
             }
             LoadTransaction.fenceDead(disk, leases);
-            snapshots.addMissingChecksums();
-            return new ExpiryResult(expired, held, collector.collect());
+            snapshots.get().addMissingChecksums();
+            return new ExpiryResult(expired, held, collector.get().collect());
         });
     }
 
     /** What the versions' snapshots consist of. */
     public SnapshotMetadata snapshots() {
-        return snapshots;
+        return snapshots.get();
     }
 
     /** Runs something that uses the disk, and turns its failure into a coded one. */
@@ -162,12 +225,45 @@ public final class Store {
         }
     }
 
+    private <T> T whilePinned(Optional<Long> version, IOFunction<List<LoadVersion>, T> action) {
+        List<VersionPin> held = new ArrayList<>();
+        try {
+            held.add(version.map(this::pin)
+                    .or(this::pinLatest)
+                    .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet.")));
+            long newest = held.get(0).version().number();
+            for (LoadVersion older : version.isPresent() ? List.<LoadVersion>of() : versions()) {
+                try {
+                    if (older.number() < newest) {
+                        held.add(held.size() - 1, pin(older.number()));
+                    }
+                } catch (CodedException expiredMeanwhile) {
+                    if (expiredMeanwhile.code() != ErrorCode.UNKNOWN_VERSION) {
+                        throw expiredMeanwhile;
+                    }
+                }
+            }
+            snapshots.get().addMissingChecksums();
+            return onDisk(
+                    () -> action.apply(held.stream().map(VersionPin::version).toList()));
+        } finally {
+            held.forEach(VersionPin::close);
+        }
+    }
+
+    private void prepareToPublish() throws IOException {
+        migrateIfNeeded();
+        if (LoadTransaction.fenceDead(disk, leases)) {
+            collectIfPossible();
+        }
+    }
+
     /** Reading a snapshot that lacks checksums gives all snapshots theirs. Damage must not stop a load, which may mend it. */
     private void migrateIfNeeded() throws IOException {
         for (LoadVersion latest : history.latestVersion().stream().toList()) {
             for (Snapshot snapshot : latest.tables().values()) {
                 try {
-                    snapshots.read(snapshot);
+                    snapshots.get().read(snapshot);
                 } catch (IOException | CodedException failure) {
                     LOG.warn("Cannot read the snapshot {}", snapshot.metadata(), failure);
                 }
@@ -177,7 +273,7 @@ public final class Store {
 
     private void collectIfPossible() {
         try {
-            collector.collect();
+            collector.get().collect();
         } catch (IOException | CodedException failure) {
             LOG.warn("Cannot collect what a crashed load left; the next expiry will", failure);
         }

@@ -1,17 +1,17 @@
 package hypercube.store;
 
+import static hypercube.core.error.ErrorCode.BAD_OPTION;
+import static hypercube.core.error.ErrorCode.CORRUPT_FILE;
+import static hypercube.core.error.ErrorCode.FILE_NOT_FOUND;
+import static hypercube.core.error.ErrorCode.MALFORMED_CSV;
+import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
+import static hypercube.core.error.ErrorCode.UNSUPPORTED_INPUT;
 import static hypercube.store.Fixture.assertFails;
-import static hypercube.store.error.ErrorCode.BAD_OPTION;
-import static hypercube.store.error.ErrorCode.CORRUPT_FILE;
-import static hypercube.store.error.ErrorCode.FILE_NOT_FOUND;
-import static hypercube.store.error.ErrorCode.MALFORMED_CSV;
-import static hypercube.store.error.ErrorCode.SCHEMA_MISMATCH;
-import static hypercube.store.error.ErrorCode.UNSUPPORTED_INPUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.primitives.Bytes;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

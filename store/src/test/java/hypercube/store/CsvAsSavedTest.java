@@ -1,8 +1,8 @@
 package hypercube.store;
 
+import static hypercube.core.error.ErrorCode.MALFORMED_CSV;
+import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
 import static hypercube.store.Fixture.assertFails;
-import static hypercube.store.error.ErrorCode.MALFORMED_CSV;
-import static hypercube.store.error.ErrorCode.SCHEMA_MISMATCH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;

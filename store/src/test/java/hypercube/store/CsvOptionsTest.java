@@ -1,9 +1,9 @@
 package hypercube.store;
 
+import static hypercube.core.error.ErrorCode.BAD_OPTION;
+import static hypercube.core.error.ErrorCode.MALFORMED_CSV;
+import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
 import static hypercube.store.Fixture.assertFails;
-import static hypercube.store.error.ErrorCode.BAD_OPTION;
-import static hypercube.store.error.ErrorCode.MALFORMED_CSV;
-import static hypercube.store.error.ErrorCode.SCHEMA_MISMATCH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.store.input.CsvOptions;
@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -140,7 +139,7 @@ class CsvOptionsTest {
         it.store()
                 .load(
                         it.spark(),
-                        new LoadSpec(LoadSpec.Mode.APPEND, Optional.empty(), sources, new CsvOptions(options)),
+                        new LoadSpec(LoadSpec.Mode.APPEND, PublishConditions.NONE, sources, new CsvOptions(options)),
                         tables::add);
         return tables.get(0);
     }

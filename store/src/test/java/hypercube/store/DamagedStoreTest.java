@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.version.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;

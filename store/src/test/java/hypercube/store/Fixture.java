@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
 import java.io.IOException;

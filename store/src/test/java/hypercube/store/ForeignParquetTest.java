@@ -5,7 +5,7 @@ import static hypercube.store.FooterEditor.editFooter;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;

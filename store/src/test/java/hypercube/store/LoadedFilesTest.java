@@ -1,10 +1,10 @@
 package hypercube.store;
 
+import static hypercube.core.error.ErrorCode.CORRUPT_FILE;
+import static hypercube.core.error.ErrorCode.FILE_NOT_FOUND;
+import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
+import static hypercube.core.error.ErrorCode.UNSUPPORTED_INPUT;
 import static hypercube.store.Fixture.assertFails;
-import static hypercube.store.error.ErrorCode.CORRUPT_FILE;
-import static hypercube.store.error.ErrorCode.FILE_NOT_FOUND;
-import static hypercube.store.error.ErrorCode.SCHEMA_MISMATCH;
-import static hypercube.store.error.ErrorCode.UNSUPPORTED_INPUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

@@ -3,7 +3,7 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

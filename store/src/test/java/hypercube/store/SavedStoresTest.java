@@ -11,8 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.ErrorCode;
+import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.conf.Configuration;
@@ -38,19 +40,40 @@ class SavedStoresTest {
     private static final String WITHOUT_CHECKSUMS = "cf07cd8";
     private static final String WITH_DOT_FILES = "db1bdbe5";
     private static final String SEALED = "0ecb4f61";
+    private static final String WITH_ROW_VERSIONS = "3323beac";
     private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
 
     @TempDir
     private Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED})
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS})
     void opensWholeAndTakesLoadsAndExpiry(String commit) throws IOException {
         Fixture it = unpack(commit).open();
         assertWhole(it);
         it.append("transfers=" + it.csv("src,dst,amount,ts\n4,5,0.25,2026-01-04 00:00:00Z\n"));
         it.store().expire(ONLY_THE_LATEST);
         assertEquals(List.of("[4,61.75]"), it.rows("SELECT count(*), sum(amount) FROM transfers"));
+        it.assertTidy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS})
+    void isRestoredWholeAndItsRowsKeepTheirVersions(String commit) throws IOException {
+        Fixture saved = unpack(commit).open();
+        Backup backup =
+                Backup.at(folder.resolve("backup").toString(), saved.disk().hadoop());
+        saved.store().backUp(Optional.empty(), backup);
+        Fixture it = Fixture.at(folder.resolve("restored").toString(), folder);
+        it.store().restore(backup, Optional.empty());
+        assertWhole(it);
+        VersionCatalog.of(it.spark())
+                .change(
+                        TableName.parse("transfers"),
+                        PublishConditions.NONE,
+                        draft -> it.rows("UPDATE transfers SET dst = 9 WHERE src < 3"));
+        it.store().expire(ONLY_THE_LATEST);
+        assertEquals(List.of("[1,9,1]", "[2,9,2]", "[3,1,4]"), it.rows("SELECT src, dst, _version FROM transfers"));
         it.assertTidy();
     }
 

@@ -5,7 +5,7 @@ import static hypercube.store.Fixture.request;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.ErrorCode;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.VersionPin;
@@ -150,12 +150,12 @@ class VersionsTest {
 
     @Test
     void theCatalogIsReadOnlyAndOtherwiseOrdinary() {
-        assertEquals(List.of("[,a,false]", "[,b,false]"), it.rows("SHOW TABLES"));
+        assertEquals(List.of("[public,a,false]", "[public,b,false]"), it.rows("SHOW TABLES"));
         assertEquals(List.of("[x,bigint,null]"), it.rows("DESCRIBE a"));
         assertFails(ErrorCode.FORBIDDEN, "only by a load", () -> it.rows("DROP TABLE a"));
         assertFails(ErrorCode.FORBIDDEN, "only by a load", () -> it.rows("CREATE TABLE c AS SELECT 1 AS x"));
-        assertFails(ErrorCode.BAD_SQL, "one version", () -> it.rows("SELECT * FROM a VERSION AS OF 1"));
-        assertThrows(AnalysisException.class, () -> it.rows("INSERT INTO a VALUES (5)"));
+        assertFails(ErrorCode.BAD_SQL, "by its number", () -> it.rows("SELECT * FROM a TIMESTAMP AS OF '2020-01-01'"));
+        assertFails(ErrorCode.FORBIDDEN, "only by a load", () -> it.rows("INSERT INTO a VALUES (5)"));
         assertTrue(assertThrows(AnalysisException.class, () -> it.rows("SELECT * FROM c"))
                 .getMessage()
                 .contains("TABLE_OR_VIEW_NOT_FOUND"));

@@ -22,37 +22,9 @@ public record ClusterResultFolder(String url) implements ResultDestination {
     }
 
     @Override
-    public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
-        report.put("out", resolve(copy).url);
-        gateway.call(
-                "copy_result",
-                Map.of(
-                        "original",
-                        resolve(original).url,
-                        "parts",
-                        report.path("parts").asInt(),
-                        "out",
-                        resolve(copy).url,
-                        "report",
-                        Json.write(report)));
-        return report;
-    }
-
-    @Override
     public Optional<String> read(FailoverSession gateways, String file) {
         var text = gateways.withFailover(gateway -> gateway.call("recall", Map.of("url", resolve(file).url)));
         return Optional.ofNullable(text.get(0).getString(0));
-    }
-
-    @Override
-    public void write(FailoverSession gateways, String file, String text) {
-        gateways.withFailover(gateway -> gateway.call("save", Map.of("url", resolve(file).url, "text", text)));
-    }
-
-    @Override
-    public void writeIfAbsent(FailoverSession gateways, String file, String text) {
-        var arguments = Map.of("url", resolve(file).url, "text", text, "if_absent", true);
-        gateways.withFailover(gateway -> gateway.call("save", arguments));
     }
 
     @Override

@@ -1,11 +1,10 @@
 package hypercube.cli.client;
 
 import hypercube.cli.terminal.ProgressLine;
-import hypercube.gateway.CodedFailure;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.BackgroundThreads;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +17,6 @@ import java.util.function.Supplier;
 public final class FailoverSession {
     private static final int MOST_LOSSES = 3;
 
-    /** Each waits for the gateways that are down as long as a {@link GatewayFinder} does. */
-    private static final int MOST_ROUNDS_FOR_A_TRIAL = 15;
-
     private enum Connection {
         THIS_PROCESS,
         THIS_MACHINE,
@@ -32,8 +28,6 @@ public final class FailoverSession {
     private final Supplier<GatewaySession> opener;
     private final ProgressLine progress;
     private final List<Consumer<GatewaySession>> setUp = new CopyOnWriteArrayList<>();
-    private final List<Consumer<GatewaySession>> hints = new CopyOnWriteArrayList<>();
-    private final List<FailoverSession> trials = new CopyOnWriteArrayList<>();
     private CompletableFuture<GatewaySession> current;
     private boolean closed;
 
@@ -50,14 +44,12 @@ public final class FailoverSession {
     }
 
     public static FailoverSession remote(List<GatewayUrl> urls, ProgressLine progress) {
-        return new FailoverSession(
-                Connection.ELSEWHERE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);
+        return new FailoverSession(Connection.ELSEWHERE, urls, new GatewayFinder(urls), progress);
     }
 
     /** A session on the gateways of a cluster that {@code cluster up} started. */
     public static FailoverSession local(List<GatewayUrl> urls, ProgressLine progress) {
-        return new FailoverSession(
-                Connection.THIS_MACHINE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);
+        return new FailoverSession(Connection.THIS_MACHINE, urls, new GatewayFinder(urls), progress);
     }
 
     public boolean isEmbedded() {
@@ -82,28 +74,12 @@ public final class FailoverSession {
         for (int losses = 0; ; losses++) {
             var gateway = current();
             try {
-                return whereAllowed(gateway, work);
+                return work.apply(gateway);
             } catch (RuntimeException failed) {
                 if (!gateway.isLost() || losses == MOST_LOSSES) {
                     throw failed;
                 }
             }
-        }
-    }
-
-    /**
-     * Runs work at the gateway given. If its query is suspected of having crashed another gateway, it runs there instead,
-     * in a session of its own, so that this session's other work stays where it is.
-     */
-    public <T> T whereAllowed(GatewaySession gateway, Function<GatewaySession, T> work) {
-        try {
-            return work.apply(gateway);
-        } catch (RuntimeException refusal) {
-            if (CodedFailure.of(refusal).code() != ErrorCode.QUERY_SUSPECTED || urls.size() == 1) {
-                throw refusal;
-            }
-            progress.note("A query was running when a gateway crashed, and waits to run there alone.");
-            return atItsTrial(work, refusal);
         }
     }
 
@@ -116,11 +92,6 @@ public final class FailoverSession {
         setUp.add(change);
     }
 
-    /** Does something that only speeds queries up in every session that replaces this one, but not in a trial's. */
-    public void rememberHint(Consumer<GatewaySession> hint) {
-        hints.add(hint);
-    }
-
     public void set(String setting, Object value) {
         prepare(gateway -> gateway.execute("SET %s=`%s`".formatted(setting, value), Map.of()));
     }
@@ -129,48 +100,16 @@ public final class FailoverSession {
         set("spark.hypercube.version", version);
     }
 
-    /** Leaves a gateway that answers but cannot work, such as one that is cut off from the cluster, if there is another. */
-    public void moveOnFrom(GatewaySession gateway, String reason) {
-        if (urls.size() > 1) {
-            gateway.giveUp(reason);
-        }
-    }
-
-    /** Ends this session and those of its trials, with whatever they are running. */
+    /** Ends this session, with whatever it is running. */
     public synchronized CompletableFuture<Void> close() {
         closed = true;
-        var ends = new ArrayList<>(trials.stream().map(FailoverSession::close).toList());
-        if (current != null) {
-            ends.add(current.thenCompose(gateway -> gateway.giveUp("the client was stopped")));
-        }
-        return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new));
+        return current == null
+                ? CompletableFuture.completedFuture(null)
+                : current.thenCompose(gateway -> gateway.giveUp("the client was stopped"));
     }
 
     public synchronized boolean isClosed() {
         return closed;
-    }
-
-    /** Offers the work to each gateway in turn. All refuse it but the one that crashed, once that is back. */
-    private <T> T atItsTrial(Function<GatewaySession, T> work, RuntimeException refusal) {
-        for (int offers = 0; offers < MOST_ROUNDS_FOR_A_TRIAL * urls.size() && !isClosed(); offers++) {
-            var one = List.of(urls.get(offers % urls.size()));
-            var session = new FailoverSession(
-                    place, one, new GatewayFinder(one, GatewayFinder.Preference.FIRST_LISTED), progress);
-            session.setUp.addAll(setUp);
-            trials.add(session);
-            try {
-                return work.apply(session.current());
-            } catch (RuntimeException failed) {
-                ErrorCode code = CodedFailure.of(failed).code();
-                if (code != ErrorCode.QUERY_SUSPECTED && code != ErrorCode.GATEWAY_UNAVAILABLE) {
-                    throw failed;
-                }
-            } finally {
-                session.close();
-                trials.remove(session);
-            }
-        }
-        throw refusal;
     }
 
     private synchronized CompletableFuture<GatewaySession> search() {
@@ -189,7 +128,6 @@ public final class FailoverSession {
         var gateway = opener.get();
         try {
             setUp.forEach(change -> change.accept(gateway));
-            hints.forEach(hint -> hint.accept(gateway));
         } catch (RuntimeException failed) {
             if (!gateway.isLost()) {
                 gateway.giveUp("its session could not be set up");

@@ -1,6 +1,7 @@
 package hypercube.cli.client;
 
 import hypercube.cli.terminal.ProgressLine;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.store.input.FileListing;
 import hypercube.store.input.ReadErrorClassifier;
 import java.io.IOException;

@@ -3,9 +3,10 @@ package hypercube.cli.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.CodedFailure;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -16,32 +17,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. An unready one comes last. */
+/** Finds the active gateway, or else a standby that reaches it. All are tried at once, so one that is frozen delays nobody. */
 final class GatewayFinder implements Supplier<GatewaySession> {
-    enum Preference {
-        /** One that holds executors, since moving them to another costs seconds. */
-        WARM,
-        FIRST_LISTED
-    }
-
     private static final Duration FIRST_ANSWER = Duration.ofSeconds(20);
+    private static final Duration STANDBYS_ANSWER = Duration.ofSeconds(50);
     private static final Duration GRACE_FOR_PREFERRED = Duration.ofSeconds(2);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final List<GatewayUrl> urls;
-    private final Preference preference;
     private final InstantSource clock;
     private final Consumer<Duration> pause;
     /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other answers. */
     private volatile String previous = "";
 
     private record Connecting(GatewaySession gateway, CompletableFuture<GatewaySession.ClusterSize> answer) {
-        static Connecting to(GatewayUrl url) {
+        static Connecting to(GatewayUrl url, Duration longest) {
             var gateway = GatewaySession.remote(url);
             return new Connecting(
-                    gateway,
-                    BackgroundThreads.supply(gateway::capacity).orTimeout(FIRST_ANSWER.toMillis(), MILLISECONDS));
+                    gateway, BackgroundThreads.supply(gateway::capacity).orTimeout(longest.toMillis(), MILLISECONDS));
         }
 
         boolean answered() {
@@ -52,32 +46,37 @@ final class GatewayFinder implements Supplier<GatewaySession> {
             return !answer.join().ready();
         }
 
+        boolean isForwarded() {
+            return answer.join().forwarded();
+        }
+
         CodedFailure failure() {
             return answer.handle((capacity, thrown) -> CodedFailure.of(thrown)).join();
         }
     }
 
-    GatewayFinder(List<GatewayUrl> urls, Preference preference) {
-        this(urls, preference, InstantSource.system(), BackgroundThreads::pause);
+    GatewayFinder(List<GatewayUrl> urls) {
+        this(urls, InstantSource.system(), BackgroundThreads::pause);
     }
 
-    GatewayFinder(List<GatewayUrl> urls, Preference preference, InstantSource clock, Consumer<Duration> pause) {
+    GatewayFinder(List<GatewayUrl> urls, InstantSource clock, Consumer<Duration> pause) {
         this.clock = clock;
         this.pause = pause;
         this.urls = urls;
-        this.preference = preference;
     }
 
     @Override
     public GatewaySession get() {
         Instant limit = null;
         while (true) {
-            var calls = urls.stream().map(Connecting::to).toList();
+            var calls =
+                    urls.stream().map(url -> Connecting.to(url, FIRST_ANSWER)).toList();
             var chosen = choose(calls);
             calls.stream().filter(call -> call != chosen.orElse(null)).forEach(GatewayFinder::hangUp);
             if (chosen.isPresent()) {
                 previous = chosen.get().gateway.name();
-                chosen.get().gateway.startHeartbeat();
+                String name = previous;
+                chosen.get().gateway.startHeartbeat(() -> answersThroughStandby(name));
                 return chosen.get().gateway;
             }
             rejectBadCredentials(calls);
@@ -99,8 +98,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
         var preferred = new CompletableFuture<Optional<Connecting>>();
         var ends = calls.stream()
                 .map(call -> call.answer.thenAccept(capacity -> {
-                    boolean suits = preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0);
-                    if (suits && capacity.ready() && !isPrevious(call)) {
+                    if (!capacity.forwarded() && capacity.ready() && !isPrevious(call)) {
                         preferred.complete(Optional.of(call));
                     }
                     preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
@@ -111,7 +109,27 @@ final class GatewayFinder implements Supplier<GatewaySession> {
                 .join()
                 .or(() -> calls.stream()
                         .filter(Connecting::answered)
-                        .min(Comparator.comparing(Connecting::isUnready).thenComparing(this::isPrevious)));
+                        .min(Comparator.comparing(Connecting::isUnready)
+                                .thenComparing(Connecting::isForwarded)
+                                .thenComparing(this::isPrevious)));
+    }
+
+    /**
+     * Whether a gateway that has fallen silent is still active, and answers a standby. A standby holds the question until
+     * it does, or has been replaced. So the client waits for a busy gateway for just as long as the cluster does.
+     */
+    private CompletableFuture<Boolean> answersThroughStandby(String silent) {
+        List<Connecting> calls = urls.stream()
+                .filter(url -> !url.address().equals(silent))
+                .map(url -> Connecting.to(url, STANDBYS_ANSWER))
+                .toList();
+        calls.forEach(GatewayFinder::hangUp);
+        var verdict = new CompletableFuture<Boolean>();
+        var ends =
+                calls.stream().map(call -> call.answer.thenAccept(capacity -> verdict.complete(capacity.forwarded())));
+        CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
+                .whenComplete((all, failed) -> verdict.complete(false));
+        return verdict;
     }
 
     private boolean isPrevious(Connecting call) {

@@ -1,19 +1,18 @@
 package hypercube.cli.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,8 +31,12 @@ import org.apache.spark.sql.SparkSession;
  * <em>lost</em> for good, and every call that waits for it fails.
  */
 public final class GatewaySession {
-    /** The whole cluster's size, how many of its executors this gateway holds, and whether it reaches the cluster. */
-    public record ClusterSize(int machines, int cores, int executors, boolean ready) {}
+    /**
+     * The whole cluster's size, how many executors the active gateway holds, and whether it reaches the cluster.
+     *
+     * @param forwarded whether the session goes through a standby
+     */
+    public record ClusterSize(int machines, int cores, int executors, boolean ready, boolean forwarded) {}
 
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(8);
@@ -67,7 +70,8 @@ public final class GatewaySession {
                 row.<Integer>getAs("machines"),
                 row.<Integer>getAs("cores"),
                 row.<Integer>getAs("executors"),
-                row.<Boolean>getAs("ready"));
+                row.<Boolean>getAs("ready"),
+                row.<Boolean>getAs("forwarded"));
     }
 
     /** The report of a query that has ended, well or not. */
@@ -77,23 +81,19 @@ public final class GatewaySession {
 
     /** Calls one of the gateway's procedures with named arguments, in one round trip. */
     public List<Row> call(String procedure, Map<String, ?> arguments) {
-        var names = arguments.keySet().stream().map(key -> key + " => :" + key).collect(joining(", "));
-        return execute("CALL %s(%s)".formatted(procedure, names), arguments);
-    }
-
-    /** Empty if there is no answer in time. The gateway may then still be working on the call. */
-    public Optional<List<Row>> callWithin(Duration wait, String procedure, Map<String, ?> arguments) {
-        try {
-            return BackgroundThreads.supply(() -> Optional.of(call(procedure, arguments)))
-                    .completeOnTimeout(Optional.empty(), wait.toMillis(), MILLISECONDS)
-                    .join();
-        } catch (CompletionException failed) {
-            throw failed.getCause() instanceof CodedException coded ? coded : failed;
-        }
+        return unlessLost(() -> SessionFactory.callProcedure(session, procedure, Map.copyOf(arguments)));
     }
 
     public List<Row> execute(String sql, Map<String, ?> parameters) {
         return unlessLost(() -> SessionFactory.call(session, sql, Map.copyOf(parameters)));
+    }
+
+    /** Unlike a SET statement, this takes any text as it is. */
+    public void configure(String setting, String value) {
+        unlessLost(() -> {
+            session.conf().set(setting, value);
+            return null;
+        });
     }
 
     /** Runs any statement, and hands over its result with the schema. */
@@ -123,19 +123,30 @@ public final class GatewaySession {
         return loss != null;
     }
 
-    void startHeartbeat() {
+    /** @param isStillActive asked when a heartbeat is overdue. If it says yes, the heartbeat gets as long again */
+    void startHeartbeat(Supplier<CompletableFuture<Boolean>> isStillActive) {
         BackgroundThreads.run(() -> {
             while (!isLost()) {
                 BackgroundThreads.pause(HEARTBEAT);
-                BackgroundThreads.supply(this::capacity)
-                        .orTimeout(LONGEST_SILENCE.toMillis(), MILLISECONDS)
-                        .exceptionally(silence -> {
-                            giveUp("it did not answer a heartbeat within " + LONGEST_SILENCE.toSeconds() + " s");
-                            return null;
-                        })
-                        .join();
+                CompletableFuture<Boolean> beat =
+                        BackgroundThreads.supply(this::capacity).handle((size, failure) -> failure == null);
+                boolean answered = isAnsweredInTime(beat);
+                if (!beat.isDone()) {
+                    answered = beat.applyToEither(isStillActive.get(), first -> first)
+                                    .join()
+                            && isAnsweredInTime(beat);
+                }
+                if (!answered && !beat.getNow(false)) {
+                    giveUp("it did not answer a heartbeat within " + LONGEST_SILENCE.toSeconds() + " s");
+                }
             }
         });
+    }
+
+    private static boolean isAnsweredInTime(CompletableFuture<Boolean> beat) {
+        return beat.copy()
+                .completeOnTimeout(false, LONGEST_SILENCE.toMillis(), MILLISECONDS)
+                .join();
     }
 
     /** Closing the session stops whatever it still runs, should the gateway be there to hear it. */
@@ -160,7 +171,9 @@ public final class GatewaySession {
             }
             return reply.join();
         } catch (CompletionException failed) {
-            var failure = CodedFailure.of(failed.getCause());
+            var failure = session instanceof org.apache.spark.sql.classic.SparkSession embedded
+                    ? CodedFailure.of(failed.getCause(), embedded.sparkContext())
+                    : CodedFailure.of(failed.getCause());
             if (failure.code() == ErrorCode.GATEWAY_UNAVAILABLE) {
                 giveUp(failure.message());
                 throw loss;

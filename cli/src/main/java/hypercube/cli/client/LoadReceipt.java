@@ -23,7 +23,14 @@ public record LoadReceipt(long version, List<Table> tables) {
                         .toList());
     }
 
+    public boolean repeated() {
+        return tables.isEmpty();
+    }
+
     public String text() {
+        if (repeated()) {
+            return ChangeReceipt.repeat(version);
+        }
         StringBuilder text = new StringBuilder();
         for (Table table : tables) {
             text.append(line("%s: %,d %s (%s)"

@@ -6,32 +6,31 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import hypercube.cli.client.LoadSourceArgument.Located;
-import hypercube.gateway.CodedFailure;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.store.LoadSpec;
 import hypercube.store.input.CsvOptions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
-/** A request for one new version. It always has a key, so it is safe to repeat at another gateway. */
-public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key, CsvOptions csv) {
+/** A request to load files, which are uploaded first if the cluster cannot see them. */
+public record LoadRequest(List<LoadSourceArgument> sources, LoadSpec.Mode mode, KeyedRequest terms, CsvOptions csv) {
     public LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
-        this(sources, append, key, CsvOptions.NONE);
+        this(
+                sources,
+                append ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE,
+                new KeyedRequest(key, Optional.empty()),
+                CsvOptions.NONE);
     }
 
-    /**
-     * Returns the version once it is saved. An attempt that has been sent is in doubt until a gateway gives the version, or
-     * the attempt's own gateway answers that nothing was published. Doubt that remains is thrown as OUTCOME_UNKNOWN.
-     */
+    /** Returns the version once it is saved. */
     public LoadReceipt run(FailoverSession gateways, ProgressWatcher watcher) {
         // A repeat does not look at its files, which may be gone by now.
         if (sources.stream().anyMatch(source -> source.needsUpload(gateways))) {
-            Long earlier = gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", key)))
+            Long earlier = gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", terms.key())))
                     .get(0)
                     .getAs("version");
             if (earlier != null) {
@@ -39,40 +38,28 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
             }
         }
         var located = sources.stream().map(source -> source.locate(gateways)).toList();
-        var inDoubt = new AtomicBoolean();
         try {
-            return gateways.withFailover(gateway -> {
-                var id = UUID.randomUUID().toString();
-                try {
-                    return watcher.follow(gateway, id, () -> send(located, gateway, id));
-                } catch (RuntimeException failed) {
-                    if (!GatewaySession.isAnswer(failed)) {
-                        inDoubt.set(true);
-                        if (!gateways.isEmbedded()) {
-                            gateway.giveUp("its answer to a load did not arrive");
-                        }
-                    }
-                    throw failed;
-                }
-            });
-        } catch (RuntimeException thrown) {
-            var failure = CodedFailure.of(thrown);
-            var message = failure.message();
+            return terms.send(
+                    "load",
+                    gateways,
+                    watcher,
+                    gateway -> {},
+                    (gateway, arguments) -> send(located, gateway, arguments));
+        } catch (CodedException failure) {
+            var message = failure.reason();
             for (Located place : located) {
                 message = message.replace(place.url(), place.shownAs());
-            }
-            if (inDoubt.get() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
-                throw new CodedException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "The load may have been saved. Repeat it with --key %s, which loads it only once. (%s)"
-                                .formatted(key, message));
             }
             throw new CodedException(failure.code(), message);
         }
     }
 
-    private LoadReceipt send(List<Located> located, GatewaySession gateway, String id) {
-        var parameters = new HashMap<String, Object>(Map.of("append", append, "key", key, "id", id));
+    private LoadReceipt send(List<Located> located, GatewaySession gateway, Map<String, Object> arguments) {
+        var parameters = new HashMap<>(arguments);
+        parameters.put("append", mode != LoadSpec.Mode.REPLACE);
+        parameters.put("evolve", mode == LoadSpec.Mode.EVOLVE);
+        String named =
+                parameters.keySet().stream().map(name -> name + " => :" + name).collect(joining(", "));
         UnaryOperator<String> parameter = value -> {
             var name = "value" + parameters.size();
             parameters.put(name, value);
@@ -95,9 +82,8 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
         String options = csv.given().entrySet().stream()
                 .map(option -> parameter.apply(option.getKey()) + ", " + parameter.apply(option.getValue()))
                 .collect(joining(", "));
-        var call =
-                "CALL load(tables => map(%s), append => :append, key => :key, id => :id, sizes => map(%s), csv => map(%s))"
-                        .formatted(tables, sizes, options);
+        var call = "CALL load(tables => map(%s), %s, sizes => map(%s), csv => map(%s))"
+                .formatted(tables, named, sizes, options);
         return LoadReceipt.of(gateway.execute(call, parameters).get(0));
     }
 }

@@ -1,8 +1,8 @@
 package hypercube.cli.client;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.input.FileListing;
 import java.nio.file.Path;
 import java.util.Optional;

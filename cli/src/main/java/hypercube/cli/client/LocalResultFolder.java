@@ -3,6 +3,7 @@ package hypercube.cli.client;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.Json;
 import hypercube.gateway.result.ResultParts;
 import hypercube.store.disk.FolderSync;
@@ -40,27 +41,37 @@ public record LocalResultFolder(Path path, Path root) implements ResultDestinati
         try (var staging = StagingFolder.of(path, root)) {
             Row answer = gateway.call("run", query.arguments()).get(0);
             var report = Json.read(answer.getAs("report"), ObjectNode.class);
-            staging.append(ResultParts.name(0), answer.getAs("parquet"));
-            fetchParts(gateway, query.id(), report.path("parts").asInt(), staging);
+            gather(gateway, report, answer.getAs("parquet"), staging);
             review.accept(report);
             staging.publishWith(report);
             return report;
         }
     }
 
-    @Override
-    public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
+    /** Publishes the result of a query that has run, given its report and its first file. */
+    public void publish(GatewaySession gateway, ObjectNode report, byte[] head) {
+        try (var staging = StagingFolder.of(path, root)) {
+            gather(gateway, report, head, staging);
+            staging.publishWith(report);
+        }
+    }
+
+    /** Publishes the rows of one result below this folder again, under another name and with this report. */
+    public void publishCopy(String original, String copy, ObjectNode report) {
         try (var draft = StagingFolder.of(path.resolve(copy), root)) {
             for (int part = 0; part <= report.path("parts").asInt(); part++) {
-                draft.copyIn(path.resolve(original).resolve(ResultParts.name(part)));
+                draft.copyIn(path.resolve(original).resolve(ResultParts.name(report, part)));
             }
             draft.publishWith(report);
-            return report;
         }
     }
 
     @Override
     public Optional<String> read(FailoverSession gateways, String file) {
+        return read(file);
+    }
+
+    public Optional<String> read(String file) {
         try {
             return Files.isRegularFile(path.resolve(file))
                     ? Optional.of(Files.readString(path.resolve(file)))
@@ -70,22 +81,19 @@ public record LocalResultFolder(Path path, Path root) implements ResultDestinati
         }
     }
 
-    @Override
-    public void write(FailoverSession gateways, String file, String text) {
+    /** Replaces a small file in the folder, atomically and durably. */
+    public void write(String file, String text) {
         try {
-            var next = Files.writeString(path.resolve("." + file + ".next"), text);
+            Path target = path.resolve(file);
+            if (!target.getParent().equals(path)) {
+                Files.createDirectories(target.getParent());
+            }
+            var next = Files.writeString(target.resolveSibling("." + target.getFileName() + ".next"), text);
             StagingFolder.sync(next);
-            Files.move(next, path.resolve(file), ATOMIC_MOVE);
-            FolderSync.upwardsFrom(path);
+            Files.move(next, target, ATOMIC_MOVE);
+            FolderSync.upwardsFrom(target.getParent());
         } catch (IOException unwritable) {
             throw new UncheckedIOException(unwritable);
-        }
-    }
-
-    @Override
-    public void writeIfAbsent(FailoverSession gateways, String file, String text) {
-        if (!Files.exists(path.resolve(file))) {
-            write(gateways, file, text);
         }
     }
 
@@ -94,7 +102,10 @@ public record LocalResultFolder(Path path, Path root) implements ResultDestinati
         return path.toString();
     }
 
-    private static void fetchParts(GatewaySession gateway, String id, int parts, StagingFolder staging) {
+    private static void gather(GatewaySession gateway, ObjectNode report, byte[] head, StagingFolder staging) {
+        staging.append(ResultParts.name(report, 0), head);
+        String id = report.get("id").asText();
+        int parts = report.path("parts").asInt();
         if (parts == 0) {
             return;
         }
@@ -106,7 +117,7 @@ public record LocalResultFolder(Path path, Path root) implements ResultDestinati
                     if (bytes.length == 0) {
                         return;
                     }
-                    staging.append(ResultParts.name(part + 1), bytes);
+                    staging.append(ResultParts.name(report, part + 1), bytes);
                     offset += bytes.length;
                 }
             });

@@ -2,9 +2,9 @@ package hypercube.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;

@@ -1,6 +1,9 @@
 package hypercube.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.cli.terminal.ProgressLine;
+import hypercube.gateway.BackgroundThreads;
+import hypercube.gateway.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +18,11 @@ public final class ProgressWatcher {
     private static final int POLL_MILLIS = 500;
     private static final Duration UNTIL_IT_ARRIVES = Duration.ofMillis(20);
 
+    private static final long COSTLY_ROWS = 10_000_000;
+    private static final Duration COSTLY_TIME = Duration.ofSeconds(5);
+
     private final ProgressLine progress;
+    private volatile boolean showsOnlyCostlyPlans;
     private volatile Watched watched;
 
     private static final class Watched {
@@ -23,6 +30,7 @@ public final class ProgressWatcher {
         final String id;
         volatile boolean cancelled;
         volatile boolean hasEnded;
+        boolean isCostly;
         List<String> printedParagraphs = List.of();
 
         Watched(GatewaySession gateway, String id) {
@@ -33,6 +41,11 @@ public final class ProgressWatcher {
 
     public ProgressWatcher(ProgressLine progress) {
         this.progress = progress;
+    }
+
+    /** If so, a cheap query's estimate is still told before its rows move, but in one line. */
+    public void showOnlyCostlyPlans(boolean only) {
+        showsOnlyCostlyPlans = only;
     }
 
     /** Does the work, which the gateway knows by {@code id}. */
@@ -86,7 +99,17 @@ public final class ProgressWatcher {
         if (watched != job) {
             return;
         }
-        Optional.ofNullable(status.<String>getAs("text")).ifPresent(estimate -> printWhatIsNew(job, estimate));
+        long rows = Optional.ofNullable(status.<String>getAs("estimate"))
+                .map(estimate -> Json.read(estimate, JsonNode.class)
+                        .path("estimated_rows")
+                        .asLong())
+                .orElse(0L);
+        job.isCostly |= rows >= COSTLY_ROWS || elapsed.compareTo(COSTLY_TIME) > 0 && !job.hasEnded;
+        if (!showsOnlyCostlyPlans || job.isCostly) {
+            Optional.ofNullable(status.<String>getAs("text")).ifPresent(estimate -> printWhatIsNew(job, estimate));
+        } else if (rows > 0) {
+            printWhatIsNew(job, "Estimate: %,d rows will be shuffled.".formatted(rows));
+        }
         switch (status.<String>getAs("state")) {
             case "queued" -> progress.show("not yet started, " + elapsed.toSeconds() + " s");
             case "running" ->

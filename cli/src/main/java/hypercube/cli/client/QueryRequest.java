@@ -1,27 +1,13 @@
 package hypercube.cli.client;
 
-import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
+import hypercube.gateway.night.RunIds;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 
-/**
- * One run of a query, as the arguments of the gateway's {@code run} and {@code show}. Its id is new for each run, and
- * begins with a hash of the text and its context, so a report tells which question it answers.
- */
+/** One run of a query, as the arguments of the gateway's {@code run} and {@code show}. Its id is new for each run. */
 public record QueryRequest(Map<String, Object> arguments) {
     public static QueryRequest of(String sql) {
-        return of(sql, "");
-    }
-
-    /** @param context describes whatever else decides the answer */
-    public static QueryRequest of(String sql, String context) {
-        return new QueryRequest(Map.of("sql", sql, "id", fingerprint(sql, context) + "-" + UUID.randomUUID()));
-    }
-
-    public static boolean isRunOf(String sql, String context, String id) {
-        return id.startsWith(fingerprint(sql, context) + "-");
+        return new QueryRequest(Map.of("sql", sql, "id", RunIds.next(sql, "")));
     }
 
     public String id() {
@@ -37,12 +23,5 @@ public record QueryRequest(Map<String, Object> arguments) {
         var more = new HashMap<>(arguments);
         more.put(argument, value);
         return new QueryRequest(Map.copyOf(more));
-    }
-
-    private static String fingerprint(String sql, String context) {
-        return Hashing.sha256()
-                .hashString(context + sql, StandardCharsets.UTF_8)
-                .toString()
-                .substring(0, 12);
     }
 }

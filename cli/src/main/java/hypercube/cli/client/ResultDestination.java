@@ -16,7 +16,7 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
             return new LocalResultFolder(Path.of(out));
         }
         // The gateway would refuse it too, but only after the runs of --repeat.
-        LocationParser.writable(out);
+        LocationParser.result(out);
         return new ClusterResultFolder(out.replaceAll("/+$", ""));
     }
 
@@ -26,17 +26,9 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
      * Runs the query, and makes the folder appear whole, with the result and its report, or not at all.
      *
      * @param review sees the report once the rows are written, and may add to it
-     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the folder is there already
+     * @throws hypercube.core.error.CodedException OUTPUT_EXISTS if the folder is there already
      */
     ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review);
-
-    /**
-     * Publishes the rows of one result below this folder again under another name, whole or not at all.
-     *
-     * @param report the copy's, which is returned as it was published
-     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the copy's folder is there already
-     */
-    ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report);
 
     /** The report of the result that has been published here, if one has. */
     default Optional<ObjectNode> report(FailoverSession gateways) {
@@ -45,10 +37,4 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
 
     /** The text of a small file in the folder, if there is one. */
     Optional<String> read(FailoverSession gateways, String file);
-
-    /** Replaces a small file in the folder, atomically and durably. */
-    void write(FailoverSession gateways, String file, String text);
-
-    /** Writes a small file in the same way, unless it exists. In a folder on this machine, the caller must be alone. */
-    void writeIfAbsent(FailoverSession gateways, String file, String text);
 }

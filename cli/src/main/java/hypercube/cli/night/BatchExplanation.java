@@ -3,15 +3,16 @@ package hypercube.cli.night;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.gateway.night.BatchOptions;
+import hypercube.gateway.night.FinishTimeForecast;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.Row;
@@ -20,16 +21,9 @@ import org.apache.spark.sql.Row;
 public record BatchExplanation(ObjectNode fields, String text) {
     public static BatchExplanation of(
             List<BatchQuery> batch, BatchOptions terms, FailoverSession gateways, ProgressWatcher watcher) {
-        var texts = new TreeMap<String, String>();
-        var unreadable = new TreeMap<String, CodedFailure>();
-        for (BatchQuery query : batch) {
-            try {
-                texts.put(query.name(), query.read().sql());
-            } catch (CodedException refusal) {
-                unreadable.put(query.name(), CodedFailure.of(refusal));
-            }
-        }
-        String queries = Json.write(texts);
+        var read = BatchTexts.of(batch);
+        var unreadable = read.unreadable();
+        String queries = Json.write(read.texts());
         gateways.set("spark.hypercube.share", terms.share());
         Row answer = gateways.withFailover(gateway -> {
             String id = UUID.randomUUID().toString();
@@ -50,7 +44,8 @@ public record BatchExplanation(ObjectNode fields, String text) {
             var finish = now.plusMillis(
                     Math.round(1e3 * fields.get("forecast_seconds").asDouble()));
             fields.put("forecast_epoch_millis", finish.toEpochMilli());
-            text += "Started now, it would end about " + new FinishTimeForecast(finish, deadline).text() + ".\n";
+            text += "Started now, it would end about "
+                    + new FinishTimeForecast(finish, deadline).text(ZoneId.systemDefault()) + ".\n";
         }
         var explanation = new BatchExplanation(fields, text);
         fields.put("status", explanation.error().isPresent() ? "failed" : "complete");

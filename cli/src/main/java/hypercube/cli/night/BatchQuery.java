@@ -1,20 +1,27 @@
 package hypercube.cli.night;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.night.PendingQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One query of a night.
  *
  * @param name its file's path within the batch, without ".sql", which is also its result's path within OUT
+ * @param asked makes the text that is run out of the file's
  */
-public record BatchQuery(String name, Path file, BatchFolder folder) {
+public record BatchQuery(String name, Path file, BatchFolder folder, UnaryOperator<String> asked) {
     /** What Java puts in place of a byte of a file's name that it cannot decode. */
     private static final String UNDECODED = "\uFFFD";
+
+    BatchQuery(String name, Path file, BatchFolder folder) {
+        this(name, file, folder, UnaryOperator.identity());
+    }
 
     /** Every .sql file below the folder, by name. */
     public static List<BatchQuery> allIn(Path batch) throws IOException {
@@ -42,9 +49,8 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
                 : path.replaceFirst("\\.sql$", "");
     }
 
-    /** The first-level folder. Files outside any folder count as one analyst's. */
-    String analyst() {
-        return name.contains("/") ? name.substring(0, name.indexOf('/')) : ".";
+    public BatchQuery askedAs(UnaryOperator<String> question) {
+        return new BatchQuery(name, file, folder, question);
     }
 
     /** Reads the file, as it is now. */
@@ -55,6 +61,6 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
                     "No result can be named after %s, since its path is not UTF-8, or its name is only dots. Rename it."
                             .formatted(file));
         }
-        return new PendingQuery(name, analyst(), folder.read(file));
+        return new PendingQuery(name, asked.apply(folder.read(file)));
     }
 }

@@ -1,8 +1,8 @@
 package hypercube.cli.shell;
 
-import hypercube.cli.client.BackgroundThreads;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.GatewaySession;
+import hypercube.gateway.BackgroundThreads;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;

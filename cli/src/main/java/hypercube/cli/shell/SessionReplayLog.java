@@ -1,8 +1,8 @@
 package hypercube.cli.shell;
 
 import hypercube.cli.client.GatewaySession;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

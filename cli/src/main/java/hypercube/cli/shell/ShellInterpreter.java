@@ -1,24 +1,37 @@
 package hypercube.cli.shell;
 
+import hypercube.cli.client.ChangeReceipt;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.GatewaySession;
+import hypercube.cli.client.KeyedRequest;
 import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
+import hypercube.cli.client.SqlFile;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.result.PrintableRows;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.store.disk.LocationParser;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.apache.spark.sql.Row;
 
 /** Carries out what is typed in the shell: SQL, and the shell's own commands, which begin with a dot. */
 public final class ShellInterpreter {
@@ -27,7 +40,8 @@ public final class ShellInterpreter {
         void accept(ResultTable result, String text);
     }
 
-    static final List<String> COMMANDS = List.of(".help", ".tables", ".schema", ".versions", ".mode", ".rows", ".quit");
+    static final List<String> COMMANDS =
+            List.of(".help", ".tables", ".schema", ".versions", ".mode", ".rows", ".plan", ".read", ".output", ".quit");
 
     private static final String HELP = """
             End a statement with a semicolon. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
@@ -36,6 +50,9 @@ public final class ShellInterpreter {
               .versions                list the load versions; CALL pin(3); makes the session read one
               .mode table|csv|json     choose how rows are printed
               .rows N                  print at most N rows
+              .plan on|off             show every query's plan, or only a costly one's
+              .read FILE               run the statements in a file
+              .output [FILE]           write the results to a file, or without one print them again
               .quit                    leave, as does Ctrl-D
             EXPLAIN before a query shows its grid and estimate; EXPLAIN ANALYZE runs it too.
             """;
@@ -45,6 +62,10 @@ public final class ShellInterpreter {
     private static final Set<String> REPEATABLE =
             Set.of("set", "reset", "create", "alter", "drop", "declare", "use", "show", "describe", "desc", "explain");
 
+    private static final Set<String> CHANGES =
+            Set.of("delete", "update", "merge", "insert", "truncate", "create", "replace", "drop", "alter");
+
+    private static final int MOST_NESTED_FILES = 16;
     private static final Pattern PINNING = Pattern.compile("(?i)CALL\\s+(un)?pin\\b");
 
     private final FailoverSession gateways;
@@ -54,6 +75,8 @@ public final class ShellInterpreter {
     private final SessionReplayLog log = new SessionReplayLog();
     private ResultTable.OutputFormat format;
     private Optional<Integer> mostRows = Optional.empty();
+    private Optional<Path> outputFile = Optional.empty();
+    private int openFiles;
     private volatile GatewaySession busyWith;
 
     public ShellInterpreter(
@@ -67,6 +90,12 @@ public final class ShellInterpreter {
         this.progress = progress;
         this.format = format;
         this.output = output;
+        watcher.showOnlyCostlyPlans(true);
+    }
+
+    /** Only the gateway can tell for sure, since the statement may be about a temporary view. */
+    public static boolean mayChangeTables(String sql) {
+        return CHANGES.contains(StatementSplitter.verbOf(sql));
     }
 
     static boolean isCommand(String text) {
@@ -80,7 +109,7 @@ public final class ShellInterpreter {
     /** Carries out a command or some statements. Throws at the first that fails. */
     void hear(String text) {
         if (isCommand(text)) {
-            obey(text.strip().replaceFirst(";$", "").split("\\s+"));
+            obey(text.strip().replaceFirst("\\s*;$", "").split("\\s+", 2));
         } else {
             StatementSplitter.forEachIn(text, this::execute);
         }
@@ -108,13 +137,71 @@ public final class ShellInterpreter {
             format = ResultTable.OutputFormat.valueOf(argument.toUpperCase(Locale.ROOT));
         } else if (words[0].equals(".rows") && argument.matches("[1-9]\\d{0,8}")) {
             mostRows = Optional.of(Integer.valueOf(argument));
+        } else if (words[0].equals(".plan") && argument.matches("on|off")) {
+            watcher.showOnlyCostlyPlans(argument.equals("off"));
+        } else if (words[0].equals(".read") && !argument.isEmpty()) {
+            read(fileNamed(argument));
+        } else if (words[0].equals(".output")) {
+            Optional<Path> file = Optional.of(argument)
+                    .filter(name -> !name.matches("|stdout"))
+                    .map(ShellInterpreter::fileNamed);
+            file.ifPresent(chosen -> write(chosen, "", StandardOpenOption.TRUNCATE_EXISTING));
+            outputFile = file;
         } else {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "Cannot make sense of '%s'. Try .help.".formatted(String.join(" ", words)));
         }
     }
 
+    private static Path fileNamed(String argument) {
+        return LocationParser.local(argument.replaceFirst("^(['\"])(.*)\\1$", "$2")
+                .replaceFirst("^~(?=/)", System.getProperty("user.home")));
+    }
+
+    /** The file is read whole first, so that none of it runs if it is not text. */
+    private void read(Path file) {
+        if (openFiles == MOST_NESTED_FILES) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "%s lies under %d other files, so it probably reads itself.".formatted(file, openFiles));
+        }
+        openFiles++;
+        try {
+            new Shell(this, gateways, progress).follow(new BufferedReader(new StringReader(SqlFile.read(file))));
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
+        } finally {
+            openFiles--;
+        }
+    }
+
+    private void emit(ResultTable table, String text) {
+        outputFile.ifPresentOrElse(
+                file -> write(file, text, StandardOpenOption.APPEND), () -> output.accept(table, text));
+    }
+
+    private static void write(Path file, String text, StandardOpenOption how) {
+        try {
+            Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.WRITE, how);
+        } catch (IOException unwritable) {
+            throw new CodedException(
+                    how == StandardOpenOption.APPEND ? ErrorCode.FAILED : ErrorCode.BAD_OPTION,
+                    "Cannot write %s: %s".formatted(file, unwritable));
+        }
+    }
+
+    /** With a key, a change can be repeated at another gateway. Tells whether the statement was one. */
+    private boolean change(String sql) {
+        List<Row> saved = KeyedRequest.withNewKey()
+                .call("change", Map.of("sql", sql, "skip_others", true), gateways, watcher, log::replayAt);
+        saved.forEach(answer -> progress.note(new ChangeReceipt(answer).text()));
+        return !saved.isEmpty();
+    }
+
     private void execute(String sql) {
+        if (mayChangeTables(sql) && change(sql)) {
+            return;
+        }
         var verb = StatementSplitter.verbOf(sql);
         if (QUERIES.contains(verb)) {
             query(sql);
@@ -172,7 +259,7 @@ public final class ShellInterpreter {
             var run = QueryRequest.of(sql).announced();
             return watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, mostRows));
         });
-        output.accept(preview.table(), preview.table().in(format));
+        emit(preview.table(), preview.table().in(format));
         progress.note(preview.summary());
     }
 
@@ -199,9 +286,9 @@ public final class ShellInterpreter {
                 && table.rows().size() == 1
                 && table.columns().size() == 1
                 && table.rows().get(0).get(0).isTextual()) {
-            output.accept(table, table.rows().get(0).get(0).asText().stripTrailing() + "\n");
+            emit(table, table.rows().get(0).get(0).asText().stripTrailing() + "\n");
         } else if (!table.columns().isEmpty()) {
-            output.accept(table, table.in(format));
+            emit(table, table.in(format));
         }
     }
 }

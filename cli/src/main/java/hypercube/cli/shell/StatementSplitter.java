@@ -1,8 +1,8 @@
 package hypercube.cli.shell;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.sql.SqlLexer;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

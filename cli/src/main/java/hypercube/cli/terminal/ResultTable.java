@@ -4,13 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import hypercube.gateway.result.CsvText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.text.StringEscapeUtils;
 import org.apache.spark.sql.Row;
 import org.jline.utils.AttributedString;
 
@@ -24,6 +25,9 @@ public record ResultTable(List<String> columns, List<List<JsonNode>> rows) {
 
     /** Wider values are cut short in a drawn table. CSV and JSON never cut. */
     private static final int WIDEST_COLUMN = 100;
+
+    /** Dates arrive as text, and Spark gives a sign to a year before 0 or after 9999. */
+    private static final Pattern SIGNED_YEAR = Pattern.compile("[+-]\\d{4,}-\\d\\d-\\d\\d( [\\d:.]+)?");
 
     public static ResultTable of(List<String> columns, List<Row> rows) {
         return new ResultTable(columns, rows.stream().map(ValueFormatter::allOf).toList());
@@ -90,16 +94,17 @@ public record ResultTable(List<String> columns, List<List<JsonNode>> rows) {
 
     /** NULL is nothing and an empty string is two quotes, as `load` reads them. */
     private String csv() {
-        var header = columns.stream().map(ResultTable::csvField).collect(joining(","));
+        var header = columns.stream().map(CsvText::neverAFormula).collect(joining(","));
         var body = rows.stream()
                 .map(row -> row.stream()
-                        .map(cell -> cell.isNull() ? "" : csvField(ValueFormatter.text(cell)))
+                        .map(cell -> cell.isNull() ? "" : csvField(cell))
                         .collect(joining(",")));
         return Stream.concat(Stream.of(header), body).collect(joining("\n", "", "\n"));
     }
 
-    private static String csvField(String value) {
-        return value.isEmpty() ? "\"\"" : StringEscapeUtils.escapeCsv(value);
+    private static String csvField(JsonNode cell) {
+        String text = ValueFormatter.text(cell);
+        return cell.isNumber() || SIGNED_YEAR.matcher(text).matches() ? text : CsvText.neverAFormula(text);
     }
 
     /** An array with one object on each line. */

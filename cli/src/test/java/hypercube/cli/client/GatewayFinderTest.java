@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.CodedFailure;
-import hypercube.store.error.ErrorCode;
+import hypercube.testing.ReservedPorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -26,9 +28,9 @@ class GatewayFinderTest {
         var now = new AtomicReference<>(Instant.EPOCH);
         Consumer<Duration> pass = time -> now.updateAndGet(before -> before.plus(time));
         CompletableFuture<GatewaySession> search;
-        try (var frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+        try (var frozen = new ServerSocket(ReservedPorts.take(), 8, InetAddress.getLoopbackAddress())) {
             var urls = GatewayUrl.parseAll("sc://127.0.0.1:" + frozen.getLocalPort());
-            search = BackgroundThreads.supply(new GatewayFinder(urls, GatewayFinder.Preference.WARM, now::get, pass));
+            search = BackgroundThreads.supply(new GatewayFinder(urls, now::get, pass));
             try (var held = frozen.accept()) {
                 pass.accept(Duration.ofSeconds(21));
             }

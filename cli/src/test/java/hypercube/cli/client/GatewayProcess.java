@@ -3,8 +3,8 @@ package hypercube.cli.client;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.server.GatewayServer;
+import hypercube.testing.ReservedPorts;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,15 +19,16 @@ public final class GatewayProcess {
 
     public GatewayProcess(Path folder) throws IOException {
         this.folder = folder;
-        try (var one = new ServerSocket(0);
-                var other = new ServerSocket(0)) {
-            port = one.getLocalPort();
-            httpPort = other.getLocalPort();
-        }
+        port = ReservedPorts.take();
+        httpPort = ReservedPorts.take();
     }
 
     public int port() {
         return port;
+    }
+
+    public long pid() {
+        return process.pid();
     }
 
     public String url() {

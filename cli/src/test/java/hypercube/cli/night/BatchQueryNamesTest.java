@@ -3,7 +3,7 @@ package hypercube.cli.night;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

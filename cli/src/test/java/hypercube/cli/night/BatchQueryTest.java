@@ -4,14 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import hypercube.cli.client.LocalResultFolder;
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
+import hypercube.gateway.night.PendingQuery;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,7 +62,9 @@ class BatchQueryTest {
     void anAnalystsLinkThatLeadsNowhereFailsAlone() throws IOException {
         link("real/amy", "secrets/unmounted");
         assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
-        assertEquals("amy", BatchQuery.allIn(root.resolve("night")).get(0).analyst());
+        assertEquals(
+                "amy",
+                new PendingQuery(BatchQuery.allIn(root.resolve("night")).get(0).name(), "").analyst());
     }
 
     @Test
@@ -74,7 +77,6 @@ class BatchQueryTest {
         assertEquals(
                 List.of("ann/lib/", "ann/lib"),
                 batch.stream().limit(2).map(BatchQuery::name).toList());
-        new ResultPlaces(batch, new LocalResultFolder(root.resolve("out")), null).requireOwnFolder("ann/lib");
     }
 
     @Test
@@ -84,6 +86,15 @@ class BatchQueryTest {
         Files.move(root.resolve("real/bob/deep"), root.resolve("moved"));
         link("real/bob/deep", "secrets");
         assertEquals("refused", textOf(batch.get(1)));
+    }
+
+    @Test
+    void ofFilesThatAreTooLongTogetherTheLongestFail() throws IOException {
+        write("home/ann/long.sql", "-".repeat(600_000));
+        write("home/ann/longer.sql", "-".repeat(700_000));
+        var read = BatchTexts.of(BatchQuery.allIn(root.resolve("night")), 1);
+        assertEquals(Set.of("ann/longer"), read.unreadable().keySet());
+        assertEquals(3, read.texts().size());
     }
 
     @Test

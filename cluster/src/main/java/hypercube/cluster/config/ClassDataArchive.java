@@ -15,7 +15,7 @@ import java.util.zip.GZIPInputStream;
 
 /**
  * Spark's classes, parsed and verified once for each build instead of once in each process. It matters because an
- * executor is started anew whenever it moves to another gateway. A JVM that finds no usable archive does without.
+ * executor is started anew whenever another gateway takes over. A JVM that finds no usable archive does without.
  *
  * <p>{@code classes.txt.gz} says which classes to take, and is made by {@code cluster/list-classes}.
  */

@@ -29,7 +29,7 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
     Optional<Path> logins() {
         return context.spec()
                 .secrets()
-                .filter(any -> List.of(DaemonRole.ZOOKEEPER, DaemonRole.FAILOVER, DaemonRole.MASTER)
+                .filter(any -> List.of(DaemonRole.ZOOKEEPER, DaemonRole.FAILOVER, DaemonRole.MASTER, DaemonRole.GATEWAY)
                         .contains(role))
                 .map(any -> path().resolve("logins.conf"));
     }

@@ -9,6 +9,7 @@ import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
@@ -70,6 +71,11 @@ public final class HdfsSettings {
         }
     }
 
+    /** The file in which a NameNode finds the DataNodes that it is to decommission. */
+    public static Path drainedList(NodeContext context) {
+        return context.folders().root().resolve("drained-datanodes");
+    }
+
     private void nameTheLeaders() {
         var namenodes = spec.with(DaemonRole.NAMENODE);
         var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
@@ -105,11 +111,14 @@ public final class HdfsSettings {
                 .set("dfs.journalnode.http-address", context.endpoint(Port.JOURNAL_WEB))
                 .set("dfs.journalnode.http-bind-host", context.machine().address())
                 .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
+                .set("dfs.hosts.exclude", drainedList(context))
                 // A handler waits for the journals in each call.
                 .set("dfs.namenode.handler.count", 32 + spec.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
                 .set("dfs.ha.zkfc.port", spec.port(Port.FAILOVER))
                 .set("dfs.datanode.data.dir", folders.of(DaemonRole.DATANODE).toUri())
+                // A DataNode reserves a whole block for each file that is being written, and every core writes one.
+                .set("dfs.blocksize", "32m")
                 .set("dfs.datanode.hostname", context.machine().address())
                 .set("dfs.datanode.address", context.endpoint(Port.DATANODE))
                 .set("dfs.datanode.ipc.address", context.endpoint(Port.DATANODE_CONTROL))
@@ -178,6 +187,7 @@ public final class HdfsSettings {
                 .set("dfs.ha.tail-edits.period", "1s")
                 .set("dfs.ha.log-roll.period", "60s")
                 .set("dfs.namenode.redundancy.interval.seconds", "1s")
+                .set("dfs.namenode.decommission.interval", "2s")
                 .set("dfs.namenode.redundancy.considerLoad", false)
                 .set("dfs.namenode.replication.work.multiplier.per.iteration", 32)
                 .set("dfs.namenode.replication.max-streams", 32)

@@ -61,7 +61,7 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         environment.put("SPARK_LOCAL_IP", context.machine().address());
         environment.put("SPARK_LOCAL_HOSTNAME", context.machine().address());
         if (role == DaemonRole.WORKER) {
-            environment.put("SPARK_LOCAL_DIRS", folders.shuffle().toString());
+            environment.put("SPARK_LOCAL_DIRS", ShuffleFolder.of(context).toString());
         }
         return process;
     }
@@ -116,7 +116,15 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                                 "-XX:Tier4BackEdgeThreshold=600000",
                                 "-XX:ActiveProcessorCount=" + shares.executorCores());
                     // A long pause here would look like death to everybody else.
-                    case GATEWAY -> List.of("-XX:+UseG1GC", "-XX:MetaspaceSize=256m", "-XX:+ExitOnOutOfMemoryError");
+                    case GATEWAY ->
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MetaspaceSize=256m",
+                                "-XX:+ExitOnOutOfMemoryError",
+                                // Quicker compiling, as in the launcher. See journal/fixed-costs.md.
+                                "-XX:InlineSmallCode=1000",
+                                "-XX:FreqInlineSize=150",
+                                "-XX:LoopOptsCount=10");
                     case NAMENODE -> List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+ExitOnOutOfMemoryError");
                     // Checksums need the optimising compiler.
                     case DATANODE -> small("-XX:TieredStopAtLevel=4");

@@ -83,7 +83,10 @@ public final class SparkSettings {
                 .set("spark.hypercube.gateway.host", machine.address())
                 .set("spark.hypercube.gateway.port", spec.port(Port.GATEWAY))
                 .set("spark.hypercube.gateway.httpPort", spec.port(Port.GATEWAY_WEB))
-                .set("spark.hypercube.gateway.peers", spec.endpoints(DaemonRole.GATEWAY, Port.GATEWAY_WEB))
+                .set("spark.hypercube.gateway.zooKeeper", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
+                .set(
+                        "spark.hypercube.gateway.preferred",
+                        spec.with(DaemonRole.GATEWAY).get(0).equals(machine))
                 .set(
                         "spark.hypercube.gateway.machines",
                         spec.with(DaemonRole.WORKER).size())

@@ -3,9 +3,11 @@ package hypercube.cluster.daemon;
 import hypercube.gateway.GatewayExitCode;
 import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
+import hypercube.gateway.quarantine.SupervisorReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +26,7 @@ final class CrashRecorder {
     private Process process;
 
     private long overwhelmedUntilNanos = System.nanoTime();
+    private boolean ready;
 
     CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
         this.folder = folder;
@@ -39,6 +42,7 @@ final class CrashRecorder {
 
     synchronized void started(Process process) {
         this.process = process;
+        ready = false;
         overwhelmedUntilNanos = System.nanoTime();
     }
 
@@ -61,8 +65,26 @@ final class CrashRecorder {
         }
     }
 
+    synchronized void setReady(boolean now) {
+        ready = now;
+    }
+
+    /** @param fingerprint empty for all entries */
+    synchronized SupervisorReport report(String fingerprint) throws InterruptedException {
+        Optional<QuarantineEntry> one = find(fingerprint);
+        return new SupervisorReport(
+                fingerprint.isEmpty()
+                        ? folder.all()
+                        : one.map(entry -> Map.of(fingerprint, entry)).orElse(Map.of()),
+                ready && process != null);
+    }
+
+    void acquit(String fingerprint) {
+        folder.acquit(fingerprint);
+    }
+
     /** A client's failover can be quicker than the supervisor's next look, so this looks at the process itself. */
-    synchronized Optional<QuarantineEntry> find(String fingerprint) throws InterruptedException {
+    private Optional<QuarantineEntry> find(String fingerprint) throws InterruptedException {
         // A dying process loses its program, then its connections, and only then is there an exit code to read.
         if (process != null
                 && folder.isRunning(fingerprint)

@@ -10,24 +10,28 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
-import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
+import hypercube.gateway.quarantine.SupervisorReport;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 
 /** A gateway. Like a {@link WorkerDaemon}, it is of no use unless the leading master knows it. */
 public final class GatewayDaemon implements Daemon {
     private static final int HEAD_START_MILLIS = 1500;
+
+    /** Each look waits half a patience. A gateway that computes is dismissed only after this many without an answer. */
+    private static final int MOST_BUSY_LOOKS = 9;
 
     private final NodeContext context;
     private final NodeStatusClient statusClient;
     private final CrashRecorder crashes;
     private long startedNanos;
     private boolean answered;
+    private int busyLooks;
 
     public GatewayDaemon(NodeContext context, NodeStatusClient statusClient) {
         this.context = context;
@@ -38,17 +42,23 @@ public final class GatewayDaemon implements Daemon {
                 context.spec().patience());
     }
 
-    /** What this machine's gateway's crashes say about a query. Any thread may ask. */
-    public Optional<QuarantineEntry> quarantined(String fingerprint) throws InterruptedException {
-        return crashes.find(fingerprint);
+    /** What this machine's gateway's crashes say about a query, or with no fingerprint about all. Any thread may ask. */
+    public SupervisorReport quarantined(String fingerprint) throws InterruptedException {
+        return crashes.report(fingerprint);
+    }
+
+    public SupervisorReport acquit(String fingerprint) throws InterruptedException {
+        crashes.acquit(fingerprint);
+        return crashes.report(fingerprint);
     }
 
     /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
     static DaemonHealth ask(ClusterSpec spec, Machine gateway) throws IOException {
         try {
-            new HttpRequests(spec.patience().dividedBy(2), Map.of())
+            byte[] state = new HttpRequests(spec.patience().dividedBy(2), Map.of())
                     .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
-            return DaemonHealth.UP;
+            boolean active = new String(state, StandardCharsets.UTF_8).strip().equals("ready");
+            return active ? DaemonHealth.UP.leading() : DaemonHealth.UP;
         } catch (HttpRequests.Unavailable notReady) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
         }
@@ -62,10 +72,11 @@ public final class GatewayDaemon implements Daemon {
         NotReadyException.unless(!enrolment.gateway(), "the master still counts its predecessor");
         NotReadyException.unless(statusClient.haveLeader(DaemonRole.NAMENODE), "no NameNode leads");
         Files.createDirectories(context.folders().of(DaemonRole.GATEWAY));
-        // When all start together the first to register gets the executors, and it should be the one tried first.
+        // When all start together the first becomes active. By default its machine leads nothing else.
         Thread.sleep(context.spec().with(DaemonRole.GATEWAY).get(0).equals(context.machine()) ? 0 : HEAD_START_MILLIS);
         startedNanos = System.nanoTime();
         answered = false;
+        busyLooks = 0;
         return new JvmCommand(context, DaemonRole.GATEWAY)
                 .of(
                         "hypercube.gateway.server.GatewayServer",
@@ -87,9 +98,15 @@ public final class GatewayDaemon implements Daemon {
         try {
             health = ask(context.spec(), context.machine());
             answered = true;
+            busyLooks = 0;
+            crashes.setReady(health.serves());
         } catch (IOException silent) {
+            crashes.setReady(false);
             if (silent instanceof SocketTimeoutException) {
                 crashes.timedOut(computed);
+                if (answered && hasComputedSince(computed) && ++busyLooks <= MOST_BUSY_LOOKS) {
+                    return DaemonHealth.of(DaemonHealth.State.JOINING, "it is too busy to answer");
+                }
             }
             long allowedNanos = context.spec().patience().multipliedBy(12).toNanos();
             if (answered || System.nanoTime() - startedNanos > allowedNanos) {
@@ -104,5 +121,13 @@ public final class GatewayDaemon implements Daemon {
             throw new UnregisteredException();
         }
         return health;
+    }
+
+    /** A gateway that collects garbage or is overloaded uses the processor. One that is frozen does not. */
+    private boolean hasComputedSince(Duration before) {
+        return crashes.processorTime()
+                        .minus(before)
+                        .compareTo(context.spec().patience().dividedBy(20))
+                > 0;
     }
 }

@@ -12,12 +12,15 @@ import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
+import hypercube.gateway.heartbeat.HostProbe;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A Spark master. Left alone it never notices that a gateway has frozen or lost power, and keeps the whole cluster
@@ -33,6 +36,9 @@ public final class MasterDaemon implements Daemon {
     private final HttpRequests http;
     private final Map<String, Long> silentSinceNanos = new HashMap<>();
     private volatile Optional<LiveMembers> members = Optional.empty();
+
+    /** The master drops each application whose id is written here. It gives up the lead if it long gets no empty line. */
+    private Writer input;
 
     public MasterDaemon(NodeContext context, NodeStatusClient statusClient) {
         this.context = context;
@@ -68,7 +74,13 @@ public final class MasterDaemon implements Daemon {
                         "--properties-file",
                         new DaemonConfigFolder(context, DaemonRole.MASTER)
                                 .properties()
-                                .toString());
+                                .toString())
+                .redirectInput(ProcessBuilder.Redirect.PIPE);
+    }
+
+    @Override
+    public void started(Process process) {
+        input = process.outputWriter();
     }
 
     @Override
@@ -88,6 +100,7 @@ public final class MasterDaemon implements Daemon {
                     ? DaemonHealth.UP
                     : DaemonHealth.of(DaemonHealth.State.JOINING, "it is taking over");
         }
+        tell("");
         dismissSilentGateways(current.get());
         return DaemonHealth.UP.leading();
     }
@@ -120,13 +133,25 @@ public final class MasterDaemon implements Daemon {
                 continue;
             }
             long silentNanos = asked - silentSinceNanos.computeIfAbsent(id, any -> asked);
-            boolean gone = health == null
-                    ? statusClient.confirmSilence(gateway, context.machine())
-                    : health.state() == DaemonHealth.State.WAITING && silentNanos > 0;
+            boolean gone =
+                    health == null ? isLost(gateway) : health.state() == DaemonHealth.State.WAITING && silentNanos > 0;
             if (gone || silentNanos > context.spec().patience().dividedBy(2).toNanos() && !answers(gateway)) {
-                http.send("POST", context.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
+                tell(id);
             }
         }
+    }
+
+    private void tell(String line) throws IOException {
+        input.write(line + "\n");
+        input.flush();
+    }
+
+    /** A machine's kernel accepts connections however short of processor time its supervisor is. */
+    private boolean isLost(Machine machine) {
+        var probe = new HostProbe(
+                context.spec().port(Port.NODE), context.spec().patience().dividedBy(5));
+        var accepts = CompletableFuture.supplyAsync(() -> probe.accepts(machine.address()));
+        return statusClient.confirmSilence(machine, context.machine()) && !accepts.join();
     }
 
     /** A gateway may outlive its supervisor. */

@@ -7,13 +7,16 @@ import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HeardDataNodes;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.ReplicaPosition;
+import hypercube.cluster.spec.ClusterFileWatcher;
 import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
@@ -29,18 +32,22 @@ public final class NameNodeDaemon implements Daemon {
 
     private final NodeContext context;
     private final NodeStatusClient statusClient;
+    private final ClusterFileWatcher latest;
     private final Path folder;
     private final NameNodeImages images;
     private final MissingCopies missing;
+    private final DrainedDataNodes drained;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
 
-    public NameNodeDaemon(NodeContext context, NodeStatusClient statusClient) {
+    public NameNodeDaemon(NodeContext context, NodeStatusClient statusClient, ClusterFileWatcher latest) {
+        this.latest = latest;
         this.context = context;
         this.statusClient = statusClient;
         this.folder = context.folders().of(DaemonRole.NAMENODE);
         this.images = new NameNodeImages(folder.resolve("current"));
         this.missing = new MissingCopies(context.spec().patience());
+        this.drained = new DrainedDataNodes(context);
     }
 
     @Override
@@ -50,6 +57,7 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
+        drained.reset();
         int journals = context.spec().with(DaemonRole.JOURNAL).size();
         long answering = statusClient.count(DaemonRole.JOURNAL, DaemonHealth::answers);
         if (founding) {
@@ -97,6 +105,7 @@ public final class NameNodeDaemon implements Daemon {
         images.flush();
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
         var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
+        List<Machine> draining = drained.tell(latest.get().draining());
         var files = jmx.read("NameNode", "FSNamesystemState");
         boolean leads = state.equals("active");
         DaemonHealth health;
@@ -118,8 +127,12 @@ public final class NameNodeDaemon implements Daemon {
                     files,
                     silent,
                     lacking,
-                    context.spec().with(DaemonRole.DATANODE).size(),
+                    latest.get().with(DaemonRole.DATANODE).size(),
                     leads);
+            if (health.state() == DaemonHealth.State.UP
+                    && files.path("NumDecommissioningDataNodes").asInt() == 0) {
+                health = DaemonHealth.of(health.state(), health.detail() + HeardDataNodes.drained(draining));
+            }
         }
         return leads ? health.leading() : health;
     }

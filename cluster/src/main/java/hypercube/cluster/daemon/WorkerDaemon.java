@@ -4,6 +4,7 @@ import hypercube.cluster.config.DaemonConfigFolder;
 import hypercube.cluster.config.ExecutorOptions;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.config.ShuffleFolder;
 import hypercube.cluster.config.SparkSettings;
 import hypercube.cluster.report.CrashLoop;
 import hypercube.cluster.report.DaemonHealth;
@@ -52,7 +53,7 @@ public final class WorkerDaemon implements Daemon {
                 statusClient.enrolment(context.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
         NotReadyException.unless(!enrolment.worker(), "the master still counts its predecessor");
         var folder = context.folders().of(DaemonRole.WORKER);
-        FileUtils.deleteDirectory(context.folders().shuffle().toFile());
+        FileUtils.deleteDirectory(ShuffleFolder.of(context).toFile());
         var launch = new JvmCommand(context, DaemonRole.WORKER);
         return launch.of(
                 "org.apache.spark.deploy.worker.Worker",
@@ -75,7 +76,7 @@ public final class WorkerDaemon implements Daemon {
 
     @Override
     public void started(Process process) {
-        sweeper = new ScratchSweeper(context.folders().shuffle(), process.toHandle());
+        sweeper = new ScratchSweeper(ShuffleFolder.of(context), process.toHandle());
     }
 
     @Override

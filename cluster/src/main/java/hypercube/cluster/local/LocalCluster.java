@@ -20,8 +20,8 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -94,7 +94,11 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         } else if (earlier.get().spec.equals(local.spec)) {
             return local;
         } else {
-            earlier.get().allowChangeTo(local.spec);
+            var grown = new LocalClusterOptions(options.machines(), Map.of()).clusterFile(Files.readString(file));
+            earlier.get()
+                    .allowChangeTo(
+                            local.spec,
+                            ClusterFile.parse(grown, file.getParent()).equals(local.spec));
         }
         var draft = file.resolveSibling(FILE + ".new");
         Files.writeString(draft, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
@@ -102,14 +106,16 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         return local;
     }
 
-    private void allowChangeTo(ClusterSpec next) {
+    private void allowChangeTo(ClusterSpec next, boolean onlyGrows) {
         if (next.machines().size() < spec.machines().size()) {
             throw ClusterUsageException.of(
                     "the cluster in %s has data on %d machines, and cannot shrink; leave out --machines, or use another --home",
                     file.getParent(), spec.machines().size());
         }
-        if (spec.machines().stream()
-                .anyMatch(machine -> !processes(machine).list().isEmpty())) {
+        // Running nodes learn of new machines from the file, and of no other change.
+        if (!onlyGrows
+                && spec.machines().stream()
+                        .anyMatch(machine -> !processes(machine).list().isEmpty())) {
             throw ClusterUsageException.of(
                     "the cluster in %s is running with other settings; run `hypercube cluster down` first",
                     file.getParent());

@@ -15,6 +15,7 @@ import hypercube.cluster.daemon.WorkerDaemon;
 import hypercube.cluster.daemon.ZooKeeperDaemon;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.spec.ClusterFile;
+import hypercube.cluster.spec.ClusterFileWatcher;
 import hypercube.cluster.spec.DaemonRole;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,13 +38,14 @@ public final class ClusterNode {
         var context = new NodeContext(spec, spec.machine(name), InstalledBuild.current());
         FixedCoordinators.require(context);
         var statusClient = new NodeStatusClient(spec);
+        var latest = new ClusterFileWatcher(clusterFile, spec);
         var daemons = new EnumMap<DaemonRole, DaemonSupervisor>(DaemonRole.class);
         for (var role : spec.rolesOf(context.machine())) {
-            daemons.put(role, new DaemonSupervisor(context, role, daemon(role, context, statusClient)));
+            daemons.put(role, new DaemonSupervisor(context, role, daemon(role, context, statusClient, latest)));
         }
 
         // Holding the port proves that no other supervisor runs here, so what is left are a dead one's orphans.
-        var server = NodeStatusServer.bind(context, daemons);
+        var server = NodeStatusServer.bind(context, daemons, latest);
         var processes = new MachineProcesses(context.folders());
         processes.kill(role -> role != DaemonRole.NODE);
         server.start();
@@ -75,11 +77,12 @@ public final class ClusterNode {
         }
     }
 
-    private static Daemon daemon(DaemonRole role, NodeContext context, NodeStatusClient statusClient) {
+    private static Daemon daemon(
+            DaemonRole role, NodeContext context, NodeStatusClient statusClient, ClusterFileWatcher latest) {
         return switch (role) {
             case ZOOKEEPER -> new ZooKeeperDaemon(context, statusClient);
             case JOURNAL -> new JournalDaemon(context, statusClient);
-            case NAMENODE -> new NameNodeDaemon(context, statusClient);
+            case NAMENODE -> new NameNodeDaemon(context, statusClient, latest);
             case FAILOVER -> new FailoverDaemon(context, statusClient);
             case DATANODE -> new DataNodeDaemon(context, statusClient);
             case MASTER -> new MasterDaemon(context, statusClient);

@@ -15,6 +15,7 @@ import hypercube.cluster.report.NodeReport;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.QuorumMember;
 import hypercube.cluster.report.RunningProcess;
+import hypercube.cluster.spec.ClusterFileWatcher;
 import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Port;
@@ -33,26 +34,33 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers {@link NodeStatusClient}. It tells how things are, and takes just one command: to create a new cluster on
- * empty disks.
+ * Answers {@link NodeStatusClient}. It tells how things are, and takes just two commands: to create a new cluster on
+ * empty disks, and to acquit a query that was suspected of a crash.
  */
 final class NodeStatusServer {
     private final NodeContext context;
     private final Map<DaemonRole, DaemonSupervisor> daemons;
+    private final ClusterFileWatcher latest;
     private final SmallHttpServer server;
     private final byte[] password;
     /** By method and path, which ends with a slash if an argument follows. */
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
-    private NodeStatusServer(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons, InetSocketAddress address)
+    private NodeStatusServer(
+            NodeContext context,
+            Map<DaemonRole, DaemonSupervisor> daemons,
+            ClusterFileWatcher latest,
+            InetSocketAddress address)
             throws IOException {
         this.context = context;
         this.daemons = daemons;
+        this.latest = latest;
         this.password = NodeStatusClient.password(context.spec()).getBytes(UTF_8);
         this.server = new SmallHttpServer(address, context.spec().patience(), this::route);
     }
 
-    static NodeStatusServer bind(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons) {
+    static NodeStatusServer bind(
+            NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons, ClusterFileWatcher latest) {
         var address = new InetSocketAddress(
                 context.machine().address(), context.spec().port(Port.NODE));
         var other =
@@ -66,7 +74,7 @@ final class NodeStatusServer {
                     context.machine().address(), address.getAddress().getHostAddress());
         }
         try {
-            return new NodeStatusServer(context, daemons, address);
+            return new NodeStatusServer(context, daemons, latest, address);
         } catch (IOException refused) {
             throw ClusterUsageException.of(
                     "cannot listen on %s (%s). Is this machine %s, and is its node not running already?",
@@ -87,16 +95,14 @@ final class NodeStatusServer {
                 answer(
                         "GET",
                         "enrolment/",
-                        name -> master.enrolment(context.spec().machine(name)).orElse(null));
+                        name -> master.enrolment(latest.get().machine(name)).orElse(null));
             } else if (supervisor.daemon() instanceof JournalDaemon journal) {
                 answer("GET", "segments", journal::segments);
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {
-                answer(
-                        "GET",
-                        SupervisorClient.PATH,
-                        fingerprint -> gateway.quarantined(fingerprint).orElse(null));
+                answer("GET", SupervisorClient.PATH, gateway::quarantined);
+                answer("POST", SupervisorClient.PATH, gateway::acquit);
             }
         });
         server.start();

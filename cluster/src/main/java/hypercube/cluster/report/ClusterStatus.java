@@ -3,8 +3,8 @@ package hypercube.cluster.report;
 import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
                 && count(DaemonRole.MASTER, health -> health.leader() && health.serves()) > 0
                 && count(DaemonRole.DATANODE, DaemonHealth::serves) >= 2
                 && count(DaemonRole.WORKER, DaemonHealth::serves) > 0
-                && count(DaemonRole.GATEWAY, DaemonHealth::serves) > 0;
+                && count(DaemonRole.GATEWAY, health -> health.leader() && health.serves()) > 0;
     }
 
     /** Whether every daemon is up and all data has all of its copies, so that any one machine may be lost. */
@@ -64,7 +64,18 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
             problems.add("copies are in doubt, since the leading NameNode counts on a DataNode that no machine of the"
                     + " cluster file runs; if a machine has left the file, stop its node");
         }
+        if (problems.isEmpty() && !spec.draining().isEmpty() && !leaderHasDrained()) {
+            problems.add("the blocks of " + spec.draining() + " have yet to be copied to other machines");
+        }
         return problems;
+    }
+
+    private boolean leaderHasDrained() {
+        String done = HeardDataNodes.drained(spec.draining());
+        return count(
+                        DaemonRole.NAMENODE,
+                        health -> health.leader() && health.detail().endsWith(done))
+                > 0;
     }
 
     /** A NameNode notices silence only after some seconds, and until then counts every copy as present. */

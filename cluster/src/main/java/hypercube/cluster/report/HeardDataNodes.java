@@ -1,5 +1,7 @@
 package hypercube.cluster.report;
 
+import hypercube.cluster.spec.Machine;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** How a NameNode's health tells of its DataNodes. Supervisors of other builds use the same words. */
@@ -18,10 +20,15 @@ public final class HeardDataNodes {
         return "with " + datanodes + " DataNodes";
     }
 
+    /** What follows that detail once all blocks of these machines have all their copies elsewhere. */
+    public static String drained(List<Machine> machines) {
+        return machines.isEmpty() ? "" : ", having drained " + machines;
+    }
+
     /** This is false for a NameNode that is not up, or whose supervisor is of a build that tells no number. */
     static boolean countsMoreThan(DaemonHealth namenode, long datanodes) {
         var words = COUNTED.matcher(namenode.detail());
-        return words.matches() && Long.parseLong(words.group(1)) > datanodes;
+        return words.lookingAt() && Long.parseLong(words.group(1)) > datanodes;
     }
 
     /** This is false for a NameNode that misses none. */

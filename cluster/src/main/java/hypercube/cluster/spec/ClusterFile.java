@@ -1,7 +1,7 @@
 package hypercube.cluster.spec;
 
+import hypercube.core.error.CodedException;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,12 +48,14 @@ public final class ClusterFile {
         readMachines();
         var data = path("data").orElse(Path.of("/var/lib/hypercube"));
         var secrets = path("secrets").orElse(folder.resolve("secrets"));
+        var roles = roles();
         var spec = new ClusterSpec(
                 List.copyOf(machines.values()),
-                roles(),
+                roles,
+                draining(roles.get(DaemonRole.DATANODE)),
                 ports(),
                 data,
-                path("scratch").orElse(data),
+                path("scratch"),
                 entries.take("secure", ClusterFileEntries::truth).orElse(true)
                         ? Optional.of(new SecretsFolder(secrets))
                         : Optional.empty(),
@@ -103,6 +105,15 @@ public final class ClusterFile {
                         entries.take("gateways", atLeast(2)).orElse(List.of(coordinators.get(2), coordinators.get(0))),
                 DaemonRole.WORKER, workers,
                 DaemonRole.DATANODE, entries.take("storage", atLeast(3)).orElse(workers.size() < 3 ? all : workers));
+    }
+
+    private List<Machine> draining(List<Machine> storage) {
+        List<Machine> named = entries.take("draining", atLeast(0)).orElse(List.of());
+        List<Machine> draining = storage.stream().filter(named::contains).toList();
+        if (storage.size() - draining.size() < 3) {
+            throw ClusterUsageException.of("draining: at least 3 storage machines must stay, one for each copy");
+        }
+        return draining;
     }
 
     private Function<String, List<Machine>> atLeast(int least) {

@@ -1,6 +1,6 @@
 package hypercube.cluster.spec;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.InvalidPathException;

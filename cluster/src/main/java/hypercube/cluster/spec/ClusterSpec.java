@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 /**
  * A whole cluster, as its file describes it.
  *
+ * @param draining the storage machines whose blocks are to be copied to others
+ * @param scratch empty if the file does not say
  * @param secrets empty if the operator has switched security off
  * @param patience how long a machine may be silent before its work moves; every time-out derives from it
  * @param sparkSettings laid over our own, as are {@code hadoopSettings}
@@ -18,9 +20,10 @@ import java.util.stream.Collectors;
 public record ClusterSpec(
         List<Machine> machines,
         Map<DaemonRole, List<Machine>> roles,
+        List<Machine> draining,
         Map<Port, Integer> ports,
         Path data,
-        Path scratch,
+        Optional<Path> scratch,
         Optional<SecretsFolder> secrets,
         Duration patience,
         Sizes sizes,
@@ -77,7 +80,8 @@ public record ClusterSpec(
     }
 
     public MachineFolders folders(Machine machine) {
-        return new MachineFolders(data.resolve(machine.name()), scratch.resolve(machine.name()));
+        return new MachineFolders(
+                data.resolve(machine.name()), scratch.orElse(data).resolve(machine.name()));
     }
 
     /** How often to look at something that is about to change. A large cluster asks its few leaders less often. */

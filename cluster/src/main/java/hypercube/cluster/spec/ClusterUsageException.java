@@ -1,7 +1,7 @@
 package hypercube.cluster.spec;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 
 /** The operator asked for something that cannot be: a wrong cluster file, an unknown machine, a second format. */
 public final class ClusterUsageException {

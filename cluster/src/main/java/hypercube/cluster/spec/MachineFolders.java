@@ -17,7 +17,7 @@ public record MachineFolders(Path root, Path scratch) {
         return root.resolve("config");
     }
 
-    /** Where the worker's executors write their scratch files. */
+    /** Where the worker's executors write their scratch files, unless this disk is too small for them. */
     public Path shuffle() {
         return of(DaemonRole.WORKER).resolve("shuffle");
     }

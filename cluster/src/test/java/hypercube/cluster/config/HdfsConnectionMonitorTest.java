@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.gateway.heartbeat.HostProbe;
+import hypercube.testing.ReservedPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,7 +27,7 @@ class HdfsConnectionMonitorTest {
     private final ServerSocket dataNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
     @AutoClose
-    private final ServerSocket hostProbe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    private final ServerSocket hostProbe = new ServerSocket(ReservedPorts.take(), 1, InetAddress.getLoopbackAddress());
 
     private final HdfsConnectionMonitor connections = new HdfsConnectionMonitor(
             Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)), new HostProbe(hostProbe.getLocalPort(), TIMEOUT));

@@ -7,7 +7,7 @@ import hypercube.cluster.config.InstalledBuild;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.DaemonRole;
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -3,8 +3,8 @@ package hypercube.cluster.spec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
 import hypercube.fuzzing.FuzzCampaign;
-import hypercube.store.error.CodedException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Set;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +85,7 @@ class ClusterFileTest {
             machines = a b ../c              | '../c' is neither a host name
             addresses = x y                  | there are 2 for 4 machines
             coordinators = m[1-4]            | name 3, 5 or 7
+            draining = m3 m4                 | at least 3 storage machines must stay
             gateways = m1                    | gateways: name at least 2
             masters = m1 m9                  | masters: m9 is not one of the machines
             port.master = 8020               | port.namenode and port.master are both 8020

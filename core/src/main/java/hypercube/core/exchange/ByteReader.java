@@ -40,6 +40,10 @@ public final class ByteReader {
         return position < bytes.length;
     }
 
+    public byte oneByte() {
+        return bytes[position++];
+    }
+
     public long word() {
         position += Long.BYTES;
         return (long) ByteWriter.WORD.get(bytes, position - Long.BYTES);

@@ -36,6 +36,12 @@ public final class ByteWriter {
         return number(value << 1 ^ value >> 63);
     }
 
+    public ByteWriter oneByte(byte value) {
+        reserve(1);
+        bytes[length++] = value;
+        return this;
+    }
+
     public void word(long value) {
         reserve(Long.BYTES);
         WORD.set(bytes, length, value);
@@ -48,6 +54,22 @@ public final class ByteWriter {
 
     public ByteWriter append(ByteWriter more) {
         return append(more.bytes, more.length);
+    }
+
+    /** Makes it so many bytes longer, which the caller is to fill in {@link #array}. Returns where they begin. */
+    public int extend(int count) {
+        reserve(count);
+        length += count;
+        return length - count;
+    }
+
+    /** It is replaced when the message grows. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public void cutTo(int shorter) {
+        length = shorter;
     }
 
     public int length() {

@@ -18,25 +18,31 @@ import java.util.function.Predicate;
  * Gathers one member's frames into few numbered messages, and bounds what it has queued and in flight.
  *
  * <p>A part waits for company until its step releases it, its link has a message's worth, or the next tick. Each link has
- * one message in flight, and whatever is queued meanwhile travels together in the next.
+ * one message in flight, and whatever is queued meanwhile travels together in the next. Large parts go last, so that a
+ * light step does not wait behind a heavy one.
  *
  * <p>A relay that has too much queued says so in its receipts. The links to it then send only an empty message on each
  * tick, until it has room. That cannot deadlock: no receipt is held back, and the last hop is never paused.
  */
 final class OutgoingLinks {
-    static final int MOST_MESSAGES_IN_FLIGHT = 16;
+    /** Enough for all the links of a member among a thousand, so that a step's small messages leave at once. */
+    static final int MOST_MESSAGES_IN_FLIGHT = 64;
+
     static final int MESSAGE_BYTES = 2 << 20;
     static final long MOST_RELAYED_BYTES = 32 << 20;
 
     private static final long MOST_OWN_BYTES = 64 << 20;
+    private static final long MOST_BYTES_IN_FLIGHT = 16L * MESSAGE_BYTES;
     private static final int WORTHWHILE_BYTES = 256 << 10;
+    private static final int LARGE_PART_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 32;
     private static final long TICK_MILLIS = 100;
     private static final int REMEMBERED_STEPS = 1024;
 
     private static final class Link {
         final int peer;
-        final Queue<PeerFrame> queue = new ArrayDeque<>();
+        private final Queue<PeerFrame> small = new ArrayDeque<>();
+        private final Queue<PeerFrame> large = new ArrayDeque<>();
 
         /** Those of the queued frames, and perhaps some more. */
         final Set<Step> steps = new HashSet<>();
@@ -53,6 +59,20 @@ final class OutgoingLinks {
         Link(int peer) {
             this.peer = peer;
         }
+
+        boolean isEmpty() {
+            return small.isEmpty() && large.isEmpty();
+        }
+
+        /** Parts are counted, and need no order. */
+        void put(PeerFrame frame) {
+            boolean isLarge = frame.kind() == PeerFrame.Kind.PART && frame.payload().length >= LARGE_PART_BYTES;
+            (isLarge ? large : small).add(frame);
+        }
+
+        PeerFrame take() {
+            return (small.isEmpty() ? large : small).remove();
+        }
     }
 
     private record Message(Link link, long number, List<PeerFrame> frames, int mostBytes) {}
@@ -68,6 +88,7 @@ final class OutgoingLinks {
     private final Queue<Link> turns = new ArrayDeque<>();
     private final Set<Step> endedSteps = new LinkedHashSet<>();
     private int messagesInFlight;
+    private long bytesInFlight;
     private long ownBytes;
     private long relayedBytes;
     private boolean isTickScheduled;
@@ -95,7 +116,7 @@ final class OutgoingLinks {
             return;
         }
         Link link = links.computeIfAbsent(peer, Link::new);
-        link.queue.add(frame);
+        link.put(frame);
         link.steps.add(frame.step());
         count(link, frame, frame.heapBytes());
         link.isUrgent |= frame.kind() != PeerFrame.Kind.PART || endedSteps.contains(frame.step());
@@ -156,7 +177,7 @@ final class OutgoingLinks {
 
     /** Gives an idle link a turn if it is due, and otherwise sees to it that a tick will. */
     private void review(Link link) {
-        if (link.isBusy || link.queue.isEmpty() || isClosed) {
+        if (link.isBusy || link.isEmpty() || isClosed) {
             return;
         }
         if (!link.isPaused && (link.isUrgent || link.queuedBytes >= WORTHWHILE_BYTES)) {
@@ -176,30 +197,31 @@ final class OutgoingLinks {
         synchronized (this) {
             isTickScheduled = false;
             links.values().stream()
-                    .filter(link -> !link.isBusy && !link.queue.isEmpty())
+                    .filter(link -> !link.isBusy && !link.isEmpty())
                     .forEach(this::giveTurn);
         }
         flush();
     }
 
     private synchronized Message takeMessage() {
-        if (turns.isEmpty() || messagesInFlight == MOST_MESSAGES_IN_FLIGHT) {
+        if (turns.isEmpty() || messagesInFlight == MOST_MESSAGES_IN_FLIGHT || bytesInFlight >= MOST_BYTES_IN_FLIGHT) {
             return null;
         }
         Link link = turns.remove();
         List<PeerFrame> frames = new ArrayList<>();
         int bytes = HEADER_BYTES;
-        while (!link.isPaused && !link.queue.isEmpty() && bytes < MESSAGE_BYTES) {
-            PeerFrame frame = link.queue.remove();
+        while (!link.isPaused && !link.isEmpty() && bytes < MESSAGE_BYTES) {
+            PeerFrame frame = link.take();
             frames.add(frame);
             bytes += frame.heapBytes();
             count(link, frame, -frame.heapBytes());
         }
-        if (link.queue.isEmpty()) {
+        if (link.isEmpty()) {
             link.steps.clear();
             link.isUrgent = false;
         }
         messagesInFlight++;
+        bytesInFlight += bytes;
         notifyAll();
         return new Message(link, link.messages++, frames, bytes);
     }
@@ -231,7 +253,7 @@ final class OutgoingLinks {
         sender.send(link.peer, out.toArray(), () -> bytesByOperation.forEach(onSent))
                 .whenComplete((receipt, failure) -> {
                     if (failure == null) {
-                        acknowledge(link, receipt);
+                        acknowledge(link, message.mostBytes(), receipt);
                         flush();
                     } else {
                         onFailure.accept(failure);
@@ -239,7 +261,8 @@ final class OutgoingLinks {
                 });
     }
 
-    private synchronized void acknowledge(Link link, MessageReceipt receipt) {
+    private synchronized void acknowledge(Link link, int bytes, MessageReceipt receipt) {
+        bytesInFlight -= bytes;
         messagesInFlight--;
         link.isBusy = false;
         link.isPaused = receipt == MessageReceipt.FULL;

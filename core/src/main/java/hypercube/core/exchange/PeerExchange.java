@@ -16,7 +16,8 @@ import java.util.function.Function;
 /**
  * One member's end of the all-to-all exchanges among a fixed group of executors. Any thread may call it.
  *
- * <p>Parts travel over a {@link RelayGrid}, and a member that gets none is sent none. At the end of a step each member's
+ * <p>Parts travel over a {@link RelayGrid}, unless many bytes are for one member. One that gets none is sent none.
+ * At the end of a step each member's
  * tally goes up a tree, and the total comes down again. It says how many parts each member must receive, and the step ends
  * there only once they have all come. So silence is never taken for an empty answer.
  *
@@ -90,9 +91,18 @@ public final class PeerExchange {
             Thread.currentThread().interrupt();
             throw new CancellationException("The executor is stopping");
         }
+        postAtOnce(member, step, part);
+    }
+
+    /** As {@link #post}, without waiting. It is for a caller that has reserved the memory for all that it posts. */
+    public void postAtOnce(int member, Step step, byte[] part) {
         inbox(step).ifPresent(inbox -> {
             inbox.countPosted(member);
-            take(new PeerFrame(Kind.PART, self, member, step, part));
+            if (grid.hasShortcuts() && grid.nextHop(self, member) != member) {
+                inbox.gather(member, part).forEach(due -> links.add(member, frameOf(due, member, step)));
+            } else {
+                take(frameOf(part, member, step));
+            }
             links.flush();
         });
     }
@@ -116,6 +126,7 @@ public final class PeerExchange {
             return CompletableFuture.failedFuture(new CancellationException("The operation has ended"));
         }
         inbox.delivery.thenRun(() -> forget(step));
+        inbox.takeGathered().forEach((member, parts) -> parts.forEach(part -> take(frameOf(part, member, step))));
         links.releaseOwn(step);
         inbox.addOwnTally(counts, sum).ifPresent(subtotal -> sendUp(step, inbox, subtotal));
         links.flush();
@@ -203,6 +214,10 @@ public final class PeerExchange {
             arrivals.put(peer, arrival);
         }
         return arrivals.get(peer);
+    }
+
+    private PeerFrame frameOf(byte[] part, int member, Step step) {
+        return new PeerFrame(Kind.PART, self, member, step, part);
     }
 
     private void take(PeerFrame frame) {

@@ -15,12 +15,16 @@ import java.util.function.IntConsumer;
 
 /**
  * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
- * selective query does not wait behind the passes of a large one.
+ * selective query does not wait behind the passes of a large one. Work that many queries wait for is not put back
+ * beyond a point, and of such work the oldest goes first, so that it ends bit by bit and not all at the last.
  */
 public final class PriorityThreadPool implements AutoCloseable {
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
 
-    private record Piece(long servedNanos, long arrival, Runnable work) implements Runnable {
+    /** More than an analyst's selective query takes of one executor. */
+    private static final long SHARED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private record Piece(long servedNanos, long account, long arrival, Runnable work) implements Runnable {
         @Override
         public void run() {
             work.run();
@@ -31,7 +35,9 @@ public final class PriorityThreadPool implements AutoCloseable {
     private final AtomicLong arrivals = new AtomicLong();
 
     public PriorityThreadPool(int cores, ThreadFactory factory) {
-        var order = Comparator.comparingLong(Piece::servedNanos).thenComparingLong(Piece::arrival);
+        var order = Comparator.comparingLong(Piece::servedNanos)
+                .thenComparingLong(Piece::account)
+                .thenComparingLong(Piece::arrival);
         var queue =
                 new PriorityBlockingQueue<Runnable>(cores, (one, other) -> order.compare((Piece) one, (Piece) other));
         threads = new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory);
@@ -41,6 +47,14 @@ public final class PriorityThreadPool implements AutoCloseable {
     /** The work of one operation, whose time is added up. */
     public final class Account {
         private final AtomicLong servedNanos = new AtomicLong();
+        private final long number = arrivals.incrementAndGet();
+        private final long mostCountedNanos;
+        private final long headStartNanos;
+
+        private Account(long mostCountedNanos, long headStartNanos) {
+            this.headStartNanos = headStartNanos;
+            this.mostCountedNanos = mostCountedNanos;
+        }
 
         /** Runs the pieces side by side. After a failure it starts no more, and ends once those under way have. */
         public CompletableFuture<Void> forEach(int pieces, IntConsumer work) {
@@ -50,10 +64,10 @@ public final class PriorityThreadPool implements AutoCloseable {
             var done = new CompletableFuture<Void>();
             var left = new AtomicInteger(pieces);
             var failure = new AtomicReference<Throwable>();
-            long served = servedNanos.get();
+            long served = Math.min(servedNanos.get(), mostCountedNanos) - headStartNanos;
             for (int index = 0; index < pieces; index++) {
                 int piece = index;
-                threads.execute(new Piece(served, arrivals.incrementAndGet(), () -> {
+                threads.execute(new Piece(served, number, arrivals.incrementAndGet(), () -> {
                     attempt(() -> work.accept(piece), failure);
                     if (left.decrementAndGet() > 0) {
                         return;
@@ -87,7 +101,17 @@ public final class PriorityThreadPool implements AutoCloseable {
     }
 
     public Account newAccount() {
-        return new Account();
+        return new Account(Long.MAX_VALUE, 0);
+    }
+
+    /** For a query that somebody is waiting for. As long as it is selective, it goes before all of a batch's. */
+    public Account newInteractiveAccount() {
+        return new Account(Long.MAX_VALUE, SHARED_NANOS);
+    }
+
+    /** For work that many queries wait for. */
+    public Account newSharedAccount() {
+        return new Account(SHARED_NANOS, 0);
     }
 
     @Override

@@ -10,17 +10,22 @@ import java.util.stream.IntStream;
  * <p>The routes to one member form a tree of two levels, with that member as its root.
  *
  * @param width of a row. With 1 there is a single column, and nothing is relayed
+ * @param hasShortcuts whether a member that has much for another sends it directly. See journal/relaying.md
  */
-public record RelayGrid(int members, int width) {
+public record RelayGrid(int members, int width, boolean hasShortcuts) {
+    /** A connection for each pair of a thousand members has broken a network. */
+    private static final int MOST_MEMBERS_WITH_SHORTCUTS = 512;
+
     public static RelayGrid of(int members, int mostDirectMembers) {
-        return new RelayGrid(members, members <= mostDirectMembers ? 1 : (int) Math.ceil(Math.sqrt(members)));
+        int width = members <= mostDirectMembers ? 1 : (int) Math.ceil(Math.sqrt(members));
+        return new RelayGrid(members, width, members <= MOST_MEMBERS_WITH_SHORTCUTS);
     }
 
     public boolean isRelayed() {
         return width > 1;
     }
 
-    /** A pair's frames all take the same route, and so stay in order. Where the last row is short, the one above stands in. */
+    /** Where the last row is short, the one above stands in. */
     public int nextHop(int from, int to) {
         if (shareAColumn(from, to)) {
             return to;

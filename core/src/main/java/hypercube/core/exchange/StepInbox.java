@@ -2,7 +2,9 @@ package hypercube.core.exchange;
 
 import hypercube.core.exchange.PeerExchange.Delivery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -10,12 +12,21 @@ import java.util.function.Function;
 
 /** One member's state in one step: what it has posted, what has arrived, and how much must. Any thread may call it. */
 final class StepInbox {
+    /** Relaying so many bytes costs a real network more CPU time than one more message does. */
+    static final int SHORTCUT_BYTES = 64 << 10;
+
+    private static final class Gathered {
+        final List<byte[]> parts = new ArrayList<>();
+        long bytes;
+    }
+
     final CompletableFuture<Delivery> delivery = new CompletableFuture<>();
 
     /** This member's, in the step's tree. */
     final int[] children;
 
     private final int[] posted;
+    private final Map<Integer, Gathered> gathered = new HashMap<>();
     private final List<byte[]> parts = new ArrayList<>();
     private final List<StepTally> tallies = new ArrayList<>();
     private Function<List<byte[]>, byte[]> sumOfCounts;
@@ -35,6 +46,22 @@ final class StepInbox {
 
     synchronized void countPosted(int member) {
         posted[member]++;
+    }
+
+    /** Holds a part back. Once those for the member are worth a message of their own, it gives them all. */
+    synchronized List<byte[]> gather(int member, byte[] part) {
+        Gathered own = gathered.computeIfAbsent(member, any -> new Gathered());
+        own.parts.add(part);
+        own.bytes += part.length;
+        return own.bytes < SHORTCUT_BYTES ? List.of() : gathered.remove(member).parts;
+    }
+
+    /** By member, the parts that are still held back. */
+    synchronized Map<Integer, List<byte[]>> takeGathered() {
+        Map<Integer, List<byte[]>> rest = new HashMap<>();
+        gathered.forEach((member, own) -> rest.put(member, own.parts));
+        gathered.clear();
+        return rest;
     }
 
     void divert(Consumer<byte[]> newTaker) {

@@ -19,12 +19,18 @@ final class ConditionFilter implements TupleFilter {
     private static final int PROBATION_FILLS = 4;
     private static final int MOST_LOOKUPS_PER_HIT = 8;
 
+    /** A tuple that is tested alone costs about as much as so many that are tested together. */
+    private static final int TUPLES_WORTH_ONE = 8;
+
+    private static final int SMALLEST_BATCH = 16;
+
     private final int condition;
     private final long atoms;
     private final TupleBatchView tuples;
     private final AtomTrie left;
     private final AtomTrie right;
     private final BooleanSupplier test;
+    private final LocalJoin.BatchTest batchTest;
     private final TupleFilter uncached;
     /** Pairs of positions with their verdicts, each in the one place where its hash says; or null. */
     private long[] entries;
@@ -32,8 +38,16 @@ final class ConditionFilter implements TupleFilter {
     private long tests;
     private long lookups;
     private long hits;
+    private boolean testsBatches;
 
-    ConditionFilter(int condition, long atoms, AtomTrie[] tries, TupleBatchView tuples, BooleanSupplier test) {
+    ConditionFilter(
+            int condition,
+            long atoms,
+            AtomTrie[] tries,
+            TupleBatchView tuples,
+            BooleanSupplier test,
+            LocalJoin.BatchTest batchTest) {
+        this.batchTest = batchTest;
         this.tuples = tuples;
         this.condition = condition;
         this.atoms = atoms;
@@ -50,10 +64,13 @@ final class ConditionFilter implements TupleFilter {
         }
         int rows = Math.min(MAX_ENTRIES, Math.max(left.index.size, right.index.size));
         tests += batch.size;
-        boolean hasFailed = lookups > (long) PROBATION_FILLS * rows && lookups > MOST_LOOKUPS_PER_HIT * hits;
+        boolean hasFailed = lookups > (long) PROBATION_FILLS * rows
+                && (testsBatches
+                        ? lookups < TUPLES_WORTH_ONE * (lookups - hits)
+                        : lookups > MOST_LOOKUPS_PER_HIT * hits);
         if (tests <= rows || hasFailed || Long.bitCount(atoms) != 2) {
             entries = null;
-            uncached.apply(batch);
+            testAll(batch);
             return;
         }
         if (entries == null) {
@@ -78,6 +95,20 @@ final class ConditionFilter implements TupleFilter {
         lookups += batch.size;
         batch.keep(count);
         tuples.reset();
+    }
+
+    /** The first few tuples go together in any case, which may spare the host generating code for single ones. */
+    private void testAll(TupleBatch batch) {
+        int count = batch.size >= SMALLEST_BATCH || tests <= batch.capacity
+                ? batchTest.select(batch.size, batch.passed)
+                : LocalJoin.BatchTest.DECLINED;
+        if (count == LocalJoin.BatchTest.DECLINED) {
+            uncached.apply(batch);
+        } else {
+            testsBatches = true;
+            batch.keep(count);
+            tuples.reset();
+        }
     }
 
     @Override

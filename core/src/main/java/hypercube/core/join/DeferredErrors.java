@@ -35,6 +35,11 @@ final class DeferredErrors {
         };
     }
 
+    /** The same for whole batches, which declines those that have an error. */
+    LocalJoin.BatchTest inBatches(int condition, TupleBatchView tuples) {
+        return host.batchCondition(condition, tuples.cursors);
+    }
+
     /** Tests it on finished tuples, which costs nothing until it has raised an error. */
     TupleFilter strict(int condition, TupleBatchView tuples) {
         TupleFilter again = tuples.check(host.condition(condition, tuples.cursors));

@@ -26,11 +26,25 @@ public final class LocalJoin {
         /** Makes the test of one of the query's conditions, on the rows that the cursors stand on. */
         BooleanSupplier condition(int condition, AtomCursor[] cursors);
 
+        /** Makes a test of the same condition on all the tuples that the cursors have, which costs less for each. */
+        default BatchTest batchCondition(int condition, AtomCursor[] cursors) {
+            return (size, passing) -> BatchTest.DECLINED;
+        }
+
         /** Called every so often, also while nothing is found. The host may let other work go first. */
         void yieldToOthers();
 
         /** Throws if the join is no longer wanted. It is called very often and from any thread, so it must be cheap. */
         void stopIfCancelled();
+    }
+
+    /** A condition's test of a whole batch. It raises no error. */
+    public interface BatchTest {
+        /** The tuples must be tested one at a time. */
+        int DECLINED = -1;
+
+        /** Lists the tuples that pass, in order, and returns how many they are. */
+        int select(int size, int[] passing);
     }
 
     /** An atom's index in a region. It is built on demand, and may be shared with other atoms and threads. */

@@ -144,7 +144,12 @@ final class LoopNest {
 
     private TupleFilter test(int condition, TupleBatchView tuples) {
         return new ConditionFilter(
-                condition, query.conditions().get(condition).atoms(), tries, tuples, errors.lenient(condition, tuples));
+                condition,
+                query.conditions().get(condition).atoms(),
+                tries,
+                tuples,
+                errors.lenient(condition, tuples),
+                errors.inBatches(condition, tuples));
     }
 
     /** Tuples are merged between two loops if an atom has been spent, and a variable has yet to be bound. */

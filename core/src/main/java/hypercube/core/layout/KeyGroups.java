@@ -1,6 +1,7 @@
 package hypercube.core.layout;
 
 import hypercube.core.tile.RowSets;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -8,7 +9,9 @@ import java.util.stream.Stream;
  * Where each key's rows lie in a shard. The groups of ordinary keys come first, in the order of their keys. Then comes a
  * group for every heavy key, with the part of its rows that this shard has.
  */
-public final class KeyGroups {
+public final class KeyGroups implements Serializable {
+    private static final long serialVersionUID = 1;
+
     private final PackedWords keys;
     private final PackedWords starts;
     private final RunIndex groupsOfRows;
@@ -62,6 +65,16 @@ public final class KeyGroups {
         return keys.get(group);
     }
 
+    /** Those of the first {@code count} of these groups. */
+    public void keys(int[] groups, int count, long[] gathered) {
+        keys.gather(groups, 0, count, gathered);
+    }
+
+    /** Likewise. A group ends where the next one starts, and that holds for the last one too. */
+    public void starts(int[] groups, int count, long[] gathered) {
+        starts.gather(groups, 0, count, gathered);
+    }
+
     /** How many groups have an ordinary key. The heavy keys' groups are numbered from here on. */
     public int ordinary() {
         return keys.size();
@@ -74,26 +87,6 @@ public final class KeyGroups {
     /** For a row with an ordinary key. */
     public int groupOf(int row) {
         return groupsOfRows.runOf(row);
-    }
-
-    /** The first ordinary group from {@code from} on whose key is not less than this one. It gallops, so near is cheap. */
-    public int seek(long key, int from) {
-        int step = 1;
-        int to = from;
-        while (to < keys.size() && keys.get(to) < key) {
-            from = to + 1;
-            to += step;
-            step *= 2;
-        }
-        for (to = Math.min(to, keys.size()); from < to; ) {
-            int middle = from + to >>> 1;
-            if (keys.get(middle) < key) {
-                from = middle + 1;
-            } else {
-                to = middle;
-            }
-        }
-        return from;
     }
 
     Stream<StoredBytes> arrays() {

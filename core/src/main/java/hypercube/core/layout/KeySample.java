@@ -1,7 +1,7 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.RadixSorter;
 import java.io.Serializable;
-import java.util.Arrays;
 
 /**
  * What some chunks say of one copy's key. Each chunk is counted alone, and the counts are added up.
@@ -15,8 +15,9 @@ record KeySample(long distinct, long singles, double mostForecast) implements Se
     private static final double UNSEEN = 2;
 
     static KeySample of(long[] keys) {
-        long[] sorted = keys.clone();
-        Arrays.sort(sorted);
+        var sorter = new RadixSorter(keys.length);
+        sorter.sortBy(keys, null);
+        long[] sorted = sorter.words();
         long distinct = 0;
         long singles = 0;
         long doubles = 0;

@@ -2,6 +2,8 @@ package hypercube.core.layout;
 
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.WordColumn;
+import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,7 +15,11 @@ import java.util.stream.Stream;
  * @param lags known only in the first copy
  */
 public record KeyedShard(
-        int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins, OrderLags lags) {
+        int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins, OrderLags lags)
+        implements Serializable {
+
+    private static final int MANY_ROWS = 1024;
+    private static final int SHORT_STRING_BYTES = 24;
 
     public PackedColumn column(int index) {
         return columns.get(index);
@@ -23,16 +29,30 @@ public record KeyedShard(
     public ColumnarRows gather(int[] wanted, int[] rows, int from, int count) {
         var gathered = new WordColumn[wanted.length];
         for (int i = 0; i < wanted.length; i++) {
-            gathered[i] = column(wanted[i]).gather(rows, from, count);
+            gathered[i] = column(wanted[i]).copy(rows, from, count);
         }
         return new ColumnarRows(count, gathered);
     }
 
-    /** What the strings of those rows and columns take, with a copy for each row that has them. */
+    /** The same, but its strings may be the shard's own, so it is for use at once. */
+    public ColumnarRows view(int[] wanted, int[] rows, int from, int count) {
+        var gathered = new WordColumn[wanted.length];
+        Arrays.setAll(gathered, i -> column(wanted[i]).gather(rows, from, count));
+        return new ColumnarRows(count, gathered);
+    }
+
+    /**
+     * What the strings of those rows and columns take, with a copy for each row that has them. Many short ones
+     * all count as the longest, which spares reading them.
+     */
     public long stringBytes(int[] wanted, int[] rows, int from, int count) {
         long bytes = 0;
         for (int index : wanted) {
             PackedColumn column = column(index);
+            if (column.hasOneLength() || count >= MANY_ROWS && column.longestString() <= SHORT_STRING_BYTES) {
+                bytes += (long) count * column.longestString();
+                continue;
+            }
             for (int i = 0; column.hasStrings() && i < count; i++) {
                 bytes += column.stringLength(rows[from + i]);
             }
@@ -47,6 +67,10 @@ public record KeyedShard(
             fitting /= 2;
         }
         return fitting;
+    }
+
+    public boolean isOnHeap() {
+        return arrays().stream().allMatch(array -> array.onHeap() != null);
     }
 
     List<StoredBytes> arrays() {

@@ -29,12 +29,12 @@ public record LayoutSpec(int shards, List<Table> tables, long[] heavyKeys) imple
     }
 
     /** The key's place among the heavy ones, or a negative number. */
-    int heavyIndex(long key) {
+    public int heavyIndex(long key) {
         return Arrays.binarySearch(heavyKeys, key);
     }
 
     /** For a key that is not heavy. */
-    int shardOf(long key) {
+    public int shardOf(long key) {
         return WordHash.range(WordHash.route(~key), shards);
     }
 }

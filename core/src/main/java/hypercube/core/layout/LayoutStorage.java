@@ -1,5 +1,6 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.WordHash;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -18,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /**
  * Owns the memory and the files of one member's part of a layout. Shards stay on the heap for as long as the host grants
@@ -26,6 +29,9 @@ import java.util.function.Supplier;
  * <p>Whoever reads or builds a shard does so within {@link #using}, and nothing is freed until the last such use has
  * ended. Files are then cut to nothing and deleted, which returns their disk and memory at once. They are never unmapped
  * by force, so not even a reader that broke this rule could reach memory that is something else's.
+ *
+ * <p>Each shard has a <i>part</i>, a storage of its own which several generations of the layout may share. It is freed with
+ * the last of them.
  */
 public final class LayoutStorage implements AutoCloseable {
     /** A mapping cannot be much longer. */
@@ -51,6 +57,12 @@ public final class LayoutStorage implements AutoCloseable {
     /** The owner counts as one until it closes the storage. */
     private final AtomicInteger users = new AtomicInteger(1);
 
+    private final Set<LayoutStorage> parts = ConcurrentHashMap.newKeySet();
+
+    /** The storages of which this is a part. Each counts as a user. */
+    private final Set<LayoutStorage> sharers = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong checksum = new AtomicLong();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<UncheckedIOException> damage = new CompletableFuture<>();
 
@@ -79,7 +91,8 @@ public final class LayoutStorage implements AutoCloseable {
     }
 
     public long heapBytes() {
-        return heapBytes.get();
+        return heapBytes.get()
+                + parts.stream().mapToLong(LayoutStorage::heapBytes).sum();
     }
 
     /** How many bytes of a layout fit in files of this size, beside their checksums. */
@@ -88,7 +101,7 @@ public final class LayoutStorage implements AutoCloseable {
     }
 
     public boolean hasFiles() {
-        return !files.isEmpty();
+        return !files.isEmpty() || parts.stream().anyMatch(LayoutStorage::hasFiles);
     }
 
     /** Completes when a file is first found damaged, before the read that found it throws. */
@@ -104,8 +117,38 @@ public final class LayoutStorage implements AutoCloseable {
         }
     }
 
+    /** It can be read and filled within any use of this storage. */
+    LayoutStorage newPart() {
+        var part = new LayoutStorage(host);
+        share(part);
+        part.leave();
+        return part;
+    }
+
+    /** Makes another storage's part one of this one's too. The caller must be using that other storage. */
+    void share(LayoutStorage part) {
+        use(() -> {
+            part.users.incrementAndGet();
+            part.sharers.add(this);
+            parts.add(part);
+        });
+        if (part.damage.isDone()) {
+            damage.complete(part.damage.join());
+        }
+    }
+
+    /** Of all the arrays that it has kept, in whichever order. */
+    long checksum() {
+        return checksum.get();
+    }
+
     /** Finds a place for a new shard's arrays. */
     void keep(List<StoredBytes> arrays) {
+        for (StoredBytes array : arrays) {
+            var sum = new CRC32C();
+            sum.update(array.onHeap());
+            checksum.addAndGet(WordHash.route(sum.getValue()));
+        }
         if (tryReserve(arrays.stream().mapToLong(StoredBytes::length).sum())) {
             return;
         }
@@ -154,6 +197,7 @@ public final class LayoutStorage implements AutoCloseable {
     UncheckedIOException damaged(Path path) {
         var failure = failure(path, new IOException("%s is damaged, and fails its checksum".formatted(path)));
         damage.complete(failure);
+        sharers.forEach(sharer -> sharer.damage.complete(failure));
         return failure;
     }
 
@@ -201,6 +245,11 @@ public final class LayoutStorage implements AutoCloseable {
         if (users.decrementAndGet() == 0) {
             List.copyOf(files.keySet()).forEach(this::delete);
             release(heapBytes.get());
+            for (LayoutStorage part : parts) {
+                parts.remove(part);
+                part.sharers.remove(this);
+                part.leave();
+            }
         }
     }
 }

@@ -23,6 +23,12 @@ public final class LocalLayout {
     /** By table, copy and place. */
     private final KeyedShard[][][] shards;
 
+    /** By place, where the shards of the layout's own tables are kept. */
+    private final LayoutStorage[] parts;
+
+    /** The rows of a shard in all tables and copies, and a checksum that tells whether it has come out the same again. */
+    public record ShardDigest(int shard, long rows, long checksum) implements Serializable {}
+
     /**
      * What some members hold of one table.
      *
@@ -53,7 +59,9 @@ public final class LocalLayout {
             ShardAssignment assignment,
             int member,
             List<LayoutStorage> storages,
-            KeyedShard[][][] shards) {
+            KeyedShard[][][] shards,
+            LayoutStorage[] parts) {
+        this.parts = parts;
         this.spec = spec;
         this.assignment = assignment;
         this.member = member;
@@ -66,7 +74,7 @@ public final class LocalLayout {
         var tables = Stream.concat(spec.tables().stream(), more.spec.tables().stream());
         var all = Stream.concat(Stream.of(shards), Stream.of(more.shards)).toArray(KeyedShard[][][]::new);
         var both = Stream.concat(storages.stream(), more.storages.stream()).toList();
-        return new LocalLayout(spec.withTables(tables.toList()), assignment, member, both, all);
+        return new LocalLayout(spec.withTables(tables.toList()), assignment, member, both, all, parts);
     }
 
     public LayoutSpec spec() {
@@ -101,12 +109,40 @@ public final class LocalLayout {
         return shards[table][copy][place];
     }
 
+    /** Those of every table, copy and place. */
+    public Stream<KeyedShard> shards() {
+        return Stream.of(shards).flatMap(Arrays::stream).flatMap(Arrays::stream);
+    }
+
     public long bytes() {
-        return Stream.of(shards)
-                .flatMap(Arrays::stream)
-                .flatMap(Arrays::stream)
-                .mapToLong(KeyedShard::bytes)
-                .sum();
+        return shards().mapToLong(KeyedShard::bytes).sum();
+    }
+
+    /** By place. */
+    public List<ShardDigest> digests() {
+        return IntStream.range(0, places())
+                .mapToObj(place -> {
+                    long rows = Stream.of(shards)
+                            .flatMap(Arrays::stream)
+                            .mapToLong(copy -> copy[place].size())
+                            .sum();
+                    return new ShardDigest(shardAt(place), rows, parts[place].checksum());
+                })
+                .toList();
+    }
+
+    boolean holds(int shard) {
+        return assignment.owner(shard) == member;
+    }
+
+    /** Lets a later generation keep one of this member's shards for as long as its own storage, and gives the shard's part. */
+    LayoutStorage shareWith(LayoutStorage heir, int shard) {
+        if (!holds(shard)) {
+            throw new IllegalStateException("Shard %d is not here to be inherited".formatted(shard));
+        }
+        LayoutStorage part = parts[assignment.place(shard)];
+        storages.get(0).use(() -> heir.share(part));
+        return part;
     }
 
     /** Evenly spaced rows of the table, in blocks. Those of all the members together are about so many, or fewer if they are wide. */
@@ -125,7 +161,11 @@ public final class LocalLayout {
     }
 
     private int[] picks(KeyedShard shard, int[] columns, int most) {
-        int[] picks = RowSets.evenlySpaced(most, shard.size());
+        // The first row is its key's earliest, and among thousands of shards it would be half of the sample.
+        int offset = shard.size() / most / 2;
+        int[] picks = IntStream.of(RowSets.evenlySpaced(most, shard.size()))
+                .map(row -> row + offset)
+                .toArray();
         boolean fits = shard.stringBytes(columns, picks, 0, picks.length) <= SAMPLED_STRING_BYTES / spec.shards();
         return fits || picks.length == 1 ? picks : picks(shard, columns, picks.length / 2);
     }

@@ -20,7 +20,7 @@ public record OrderLags(int orderColumn, List<Extent> lags) implements Serializa
     /** Of a table without an order column, or of no shards. */
     public static final OrderLags NONE = new OrderLags(-1, List.of());
 
-    private static final Extent UNKNOWN = new Extent(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+    static final Extent UNKNOWN = new Extent(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
     static OrderLags of(ColumnarRows rows, int orderColumn) {
         return orderColumn < 0
@@ -56,17 +56,19 @@ public record OrderLags(int orderColumn, List<Extent> lags) implements Serializa
                 : UNKNOWN;
     }
 
-    private static Extent lag(WordColumn column, WordColumn order, int rows) {
+    static Extent lag(WordColumn column, WordColumn order, int rows) {
         if (column.heap() != null) {
             return UNKNOWN;
         }
         long[] words = column.words();
         long[] orderWords = order.words();
+        boolean[] nulls = column.nulls();
+        boolean[] orderNulls = order.nulls();
         double least = Double.POSITIVE_INFINITY;
         double greatest = Double.NEGATIVE_INFINITY;
         for (int row = 0; row < rows; row++) {
-            if (!column.isNull(row)) {
-                if (order.isNull(row)) {
+            if (nulls == null || !nulls[row]) {
+                if (orderNulls != null && orderNulls[row]) {
                     return UNKNOWN;
                 }
                 double lag = (double) words[row] - (double) orderWords[row];

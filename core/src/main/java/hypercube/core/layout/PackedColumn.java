@@ -5,6 +5,7 @@ import hypercube.core.tile.RangeFilter;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.ColumnSource;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -19,7 +20,9 @@ import java.util.stream.Stream;
  * <p>Rows that have the same <i>entry</i> have the same value, so a filter need be evaluated only once for each entry.
  * The entries are the runs or the words' codes, whichever are fewer, and then one for null.
  */
-public final class PackedColumn implements ColumnSource {
+public final class PackedColumn implements ColumnSource, Serializable {
+    private static final long serialVersionUID = 1;
+
     /** With fewer of 64 rows left than this, a filter visits only those. */
     private static final int SPARSE_ROWS = 24;
 
@@ -90,15 +93,25 @@ public final class PackedColumn implements ColumnSource {
         }
     }
 
-    /** The numbers that the rows stand for, with NaN for a null. Returns whether the column has any nulls. */
-    public boolean values(int[] rows, int count, boolean floating, double[] values) {
+    /** As {@link #word} for each of the first {@code count} rows. */
+    public void words(int[] rows, int count, long[] gathered) {
+        wordsOf(rows, 0, count, gathered);
+    }
+
+    /**
+     * The numbers that the rows stand for, with NaN for a null. Returns whether the column has any nulls.
+     *
+     * @param gathered is overwritten with their words
+     */
+    public boolean values(int[] rows, int count, boolean floating, long[] gathered, double[] values) {
+        words(rows, count, gathered);
         if (floating) {
             for (int i = 0; i < count; i++) {
-                values[i] = Double.longBitsToDouble(word(rows[i]));
+                values[i] = Double.longBitsToDouble(gathered[i]);
             }
         } else {
             for (int i = 0; i < count; i++) {
-                values[i] = word(rows[i]);
+                values[i] = gathered[i];
             }
         }
         for (int i = 0; i < count && nulls != null; i++) {
@@ -107,14 +120,19 @@ public final class PackedColumn implements ColumnSource {
         return nulls != null;
     }
 
-    /** The result shares nothing with this column, and may outlive the layout. */
+    /** The result may outlive the layout. Its strings are not copied unless they are in a file. */
     @Override
     public WordColumn gather(int[] rows, int from, int count) {
-        long[] gathered = new long[count];
-        for (int i = 0; i < count; i++) {
-            gathered[i] = words == null ? rows[from + i] : word(rows[from + i]);
-        }
-        return columnOf(gathered, gatherNulls(rows, from, count));
+        long[] gathered = wordsOf(rows, from, count);
+        boolean[] missing = gatherNulls(rows, from, count);
+        return strings == null
+                ? columnOf(gathered, missing)
+                : new WordColumn(gathered, missing, strings.share(gathered, missing));
+    }
+
+    /** The same with a heap that is no larger than its strings. */
+    WordColumn copy(int[] rows, int from, int count) {
+        return columnOf(wordsOf(rows, from, count), gatherNulls(rows, from, count));
     }
 
     /** Which of these rows are null, or null if the column has no nulls. */
@@ -138,6 +156,15 @@ public final class PackedColumn implements ColumnSource {
     /** For a column that holds strings. */
     int stringLength(int row) {
         return isNull(row) ? 0 : strings.length(words == null ? row : (int) word(row));
+    }
+
+    /** Whether every row has a string, and all are equally long. */
+    boolean hasOneLength() {
+        return strings != null && nulls == null && strings.areEquallyLong();
+    }
+
+    int longestString() {
+        return strings == null ? 0 : strings.longest();
     }
 
     public boolean hasNulls() {
@@ -202,6 +229,36 @@ public final class PackedColumn implements ColumnSource {
         return columnOf(values, missing);
     }
 
+    ParcelSource asSource() {
+        return new ParcelSource() {
+            @Override
+            public boolean[] read(int[] rows, int from, int count, long[] to) {
+                wordsOf(rows, from, count, to);
+                return gatherNulls(rows, from, count);
+            }
+
+            @Override
+            public boolean hasStrings() {
+                return strings != null;
+            }
+
+            @Override
+            public int fewStrings() {
+                return words != null && words.lastCode() < MOST_ENTRIES ? (int) words.lastCode() + 1 : 0;
+            }
+
+            @Override
+            public long locate(long word) {
+                return strings.locate((int) word);
+            }
+
+            @Override
+            public StoredBytes heap() {
+                return strings.heap();
+            }
+        };
+    }
+
     ColumnExtremes extremes() {
         return extremes;
     }
@@ -209,6 +266,22 @@ public final class PackedColumn implements ColumnSource {
     Stream<StoredBytes> arrays() {
         var own = Stream.of(nulls, runs == null ? null : runs.bytes(), words == null ? null : words.bytes());
         return Stream.concat(own.filter(Objects::nonNull), strings == null ? Stream.empty() : strings.arrays());
+    }
+
+    /** The rows' words, or the numbers of their strings. */
+    private long[] wordsOf(int[] rows, int from, int count) {
+        return wordsOf(rows, from, count, new long[count]);
+    }
+
+    private long[] wordsOf(int[] rows, int from, int count, long[] gathered) {
+        if (words != null && runs == null) {
+            words.gather(rows, from, count, gathered);
+            return gathered;
+        }
+        for (int i = 0; i < count; i++) {
+            gathered[i] = words == null ? rows[from + i] : word(rows[from + i]);
+        }
+        return gathered;
     }
 
     private long code(int row) {

@@ -1,10 +1,14 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
+import java.io.Serializable;
 import java.util.stream.Stream;
 
 /** Numbered strings, one after another. If they are equally long, it takes no offsets to find them. */
-final class PackedStrings {
+final class PackedStrings implements Serializable {
+    private static final long serialVersionUID = 1;
+
     private final StoredBytes heap;
     private final int commonLength;
 
@@ -31,7 +35,7 @@ final class PackedStrings {
         long[] starts = isFixed ? null : new long[size + 1];
         for (int i = 0, at = 0; i < size; i++) {
             int length = isNull != null && isNull[i] ? 0 : (int) locations[i];
-            System.arraycopy(source, (int) (locations[i] >>> Integer.SIZE), bytes, at, length);
+            ShortStrings.copy(source, (int) (locations[i] >>> Integer.SIZE), bytes, at, length);
             at += isFixed ? longest : length;
             if (!isFixed) {
                 starts[i + 1] = at;
@@ -67,6 +71,25 @@ final class PackedStrings {
         return extracted;
     }
 
+    /** The same, but the heap is this one's own unless that is in a file. */
+    byte[] share(long[] numbers, boolean[] isNull) {
+        if (heap.onHeap() == null) {
+            return extract(numbers, isNull);
+        }
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = isNull != null && isNull[i] ? 0 : locate((int) numbers[i]);
+        }
+        return heap.onHeap();
+    }
+
+    boolean areEquallyLong() {
+        return offsets == null;
+    }
+
+    int longest() {
+        return commonLength;
+    }
+
     int length(int number) {
         return (int) locate(number);
     }
@@ -75,7 +98,11 @@ final class PackedStrings {
         return offsets == null ? Stream.of(heap) : Stream.of(heap, offsets.bytes());
     }
 
-    private long locate(int number) {
+    StoredBytes heap() {
+        return heap;
+    }
+
+    long locate(int number) {
         if (offsets == null) {
             return WordColumn.locate(number * commonLength, commonLength);
         }

@@ -1,15 +1,12 @@
 package hypercube.core.layout;
 
 import hypercube.core.tile.RangeFilter;
+import java.io.Serializable;
 import java.util.Arrays;
 
-/**
- * Words in a frame of reference, bit-packed. Each is stored as its <i>code</i>: its distance from the least, counted in
- * the largest step that divides all the distances. Timestamps in whole seconds thus lose their six zeros.
- */
-final class PackedWords {
-    /** One load of eight bytes reaches so many bits, wherever in a byte they begin. */
-    private static final int MOST_UNALIGNED_BITS = 57;
+/** Words, bit-packed as their codes in a {@link WordFrame}. */
+final class PackedWords implements Serializable {
+    private static final long serialVersionUID = 1;
 
     /** The codes {@code first} to {@code first + span}, taken as unsigned. */
     record CodeRange(long first, long span) {
@@ -29,20 +26,23 @@ final class PackedWords {
 
     /** The first {@code size} of the words. */
     PackedWords(long[] words, int size) {
-        long min = size == 0 ? 0 : Long.MAX_VALUE;
-        long max = size == 0 ? 0 : Long.MIN_VALUE;
-        for (int i = 0; i < size; i++) {
-            min = Math.min(min, words[i]);
-            max = Math.max(max, words[i]);
-        }
+        this(words, size, WordFrame.of(words, size));
+    }
+
+    PackedWords(long[] words, int size, WordFrame frame) {
+        this(new byte[frame.packedBytes(size)], size, frame);
+        frame.pack(words, size, bytes.onHeap(), 0);
+    }
+
+    /** @param packed as {@link WordFrame#pack} writes them */
+    PackedWords(byte[] packed, int size, WordFrame frame) {
         this.size = size;
-        this.least = min;
-        this.most = max;
-        this.step = max - min > 0 ? commonStep(words, size, min, max - min) : 1;
-        int needed = Long.SIZE - Long.numberOfLeadingZeros(lastCode());
-        this.bits = needed > MOST_UNALIGNED_BITS ? Long.SIZE : needed;
-        this.mask = bits == Long.SIZE ? -1L : (1L << bits) - 1;
-        this.bytes = pack(words);
+        this.least = frame.least();
+        this.most = frame.most();
+        this.step = frame.step();
+        this.bits = frame.bits();
+        this.mask = frame.mask();
+        this.bytes = new StoredBytes(packed);
     }
 
     static PackedWords of(int[] numbers) {
@@ -57,6 +57,42 @@ final class PackedWords {
 
     long get(int index) {
         return decode(code(index));
+    }
+
+    /** Fills the array with the words that have these indexes, from {@code from} on. */
+    void gather(int[] indexes, int from, long[] gathered) {
+        gather(indexes, from, gathered.length, gathered);
+    }
+
+    void gather(int[] indexes, int from, int count, long[] gathered) {
+        if (bytes.onHeap() != null) {
+            gatherFromHeap(indexes, from, count, gathered);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            gathered[i] = get(indexes[from + i]);
+        }
+    }
+
+    /** The shorter the loop is, the more of its cache misses overlap. */
+    private void gatherFromHeap(int[] indexes, int from, int count, long[] gathered) {
+        byte[] packed = bytes.onHeap();
+        long width = bits;
+        long codes = mask;
+        long unit = step;
+        long origin = least;
+        for (int i = 0; i < count; i++) {
+            long bit = indexes[from + i] * width;
+            long word = (long) StoredBytes.WORD.get(packed, (int) (bit >>> 3));
+            gathered[i] = origin + (word >>> (bit & 7) & codes) * unit;
+        }
+    }
+
+    /** Replaces each index by its word. With no branch between the loads, their cache misses overlap. */
+    void lookUp(int[] indexes) {
+        for (int i = 0; i < indexes.length; i++) {
+            indexes[i] = (int) get(indexes[i]);
+        }
     }
 
     long code(int index) {
@@ -116,37 +152,5 @@ final class PackedWords {
 
     private long codeAt(long bit) {
         return bytes.word((int) (bit >>> 3)) >>> (bit & 7) & mask;
-    }
-
-    private static long commonStep(long[] words, int size, long least, long span) {
-        long step = span;
-        for (int i = 0; i < size && step > 1; i++) {
-            for (long rest = (words[i] - least) % step; rest != 0; ) {
-                long next = step % rest;
-                step = rest;
-                rest = next;
-            }
-        }
-        return step;
-    }
-
-    private StoredBytes pack(long[] words) {
-        byte[] out = new byte[Math.toIntExact((long) size * bits / Byte.SIZE + Long.BYTES)];
-        long pending = 0;
-        int filled = 0;
-        int at = 0;
-        for (int i = 0; i < size; i++) {
-            long code = step == 1 ? words[i] - least : (words[i] - least) / step;
-            pending |= code << filled;
-            filled += bits;
-            if (filled >= Long.SIZE) {
-                StoredBytes.WORD.set(out, at, pending);
-                at += Long.BYTES;
-                filled -= Long.SIZE;
-                pending = filled == 0 ? 0 : code >>> bits - filled;
-            }
-        }
-        StoredBytes.WORD.set(out, at, pending);
-        return new StoredBytes(out);
     }
 }

@@ -1,10 +1,14 @@
 package hypercube.core.layout;
 
+import java.io.Serializable;
+
 /**
  * Tells in which run of consecutive rows a row lies, with one load and two bits for each row. Each word has a bit for
  * each of 32 rows that begins a run, and above those the number of runs that began earlier.
  */
-final class RunIndex {
+final class RunIndex implements Serializable {
+    private static final long serialVersionUID = 1;
+
     static final int BITS_PER_ROW = 2;
 
     private final StoredBytes words;

@@ -1,5 +1,6 @@
 package hypercube.core.layout;
 
+import java.io.Serializable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -9,12 +10,14 @@ import java.nio.ByteOrder;
  * An array of a shard. It is made on the heap, and {@link LayoutStorage} may move it to a mapped file before anybody else
  * sees it. Every read is checked against its bounds in either place, and in a file against checksums too.
  */
-final class StoredBytes {
+final class StoredBytes implements Serializable {
+    private static final long serialVersionUID = 1;
+
     static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final int length;
     private byte[] onHeap;
-    private MappedWords mapped;
+    private transient MappedWords mapped;
 
     StoredBytes(byte[] bytes) {
         this.length = bytes.length;
@@ -44,7 +47,7 @@ final class StoredBytes {
         }
     }
 
-    /** For an array that has not been moved. */
+    /** Null once the array has been moved. */
     byte[] onHeap() {
         return onHeap;
     }
@@ -53,5 +56,14 @@ final class StoredBytes {
     void moveTo(MappedWords copy) {
         mapped = copy;
         onHeap = null;
+    }
+
+    private Object writeReplace() {
+        if (onHeap != null) {
+            return this;
+        }
+        byte[] bytes = new byte[length];
+        mapped.copy(0, bytes, 0, length);
+        return new StoredBytes(bytes);
     }
 }

@@ -1,5 +1,6 @@
 package hypercube.core.layout;
 
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -10,7 +11,9 @@ import java.util.stream.Stream;
  * positions in that order, with no key or identifier. A row's <i>slot</i> is its position, counted on through the
  * sections for all the other shards. Each section begins at a whole word of a bitmap.
  */
-public final class TwinIndex {
+public final class TwinIndex implements Serializable {
+    private static final long serialVersionUID = 1;
+
     private final int[] shared;
     private final int[] firstWords;
     private final PackedWords slotOfRow;
@@ -47,18 +50,21 @@ public final class TwinIndex {
         return firstWords[shard] * Long.SIZE;
     }
 
-    public int slot(int row) {
-        return (int) slotOfRow.get(row);
+    /** Replaces each row by its slot. */
+    public void toSlots(int[] rows) {
+        slotOfRow.lookUp(rows);
     }
 
-    public int row(int slot) {
-        return (int) rowOfSlot.get(slot);
+    /** Replaces each slot by its row. */
+    public void toRows(int[] slots) {
+        rowOfSlot.lookUp(slots);
     }
 
     /** The rows that have their twins in that shard, in the agreed order. */
     int[] rowsSharedWith(int shard) {
         int[] rows = new int[shared[shard]];
-        Arrays.setAll(rows, index -> row(firstSlot(shard) + index));
+        Arrays.setAll(rows, index -> firstSlot(shard) + index);
+        toRows(rows);
         return rows;
     }
 

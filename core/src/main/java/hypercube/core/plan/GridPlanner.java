@@ -29,10 +29,20 @@ public final class GridPlanner {
 
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
+    /** A round is long if shipping each atom's rows once would keep every core busy for this time. */
+    private static final double LONG_ROUND_NANOS = 500e6;
+
+    /** How many queries a long round is taken to share the machines with, itself included. */
+    private static final int QUERIES_DURING_LONG_ROUND = 2;
+
     private final JoinQuery query;
     private final RelationStatistics statistics;
     private final OptimizerFeatures features;
     private final ClusterCapacity capacity;
+
+    /** A long round outlasts the queries that are running now, so its plan must not depend on them. */
+    private final boolean isLong;
+
     private final GridSchemeEnumerator schemes;
     private final JoinOrderOptimizer orderOptimizer;
     private final SpillCostModel spillCosts;
@@ -43,6 +53,9 @@ public final class GridPlanner {
         this.statistics = new RelationStatistics(query, profiles);
         this.features = features;
         this.capacity = capacity;
+        this.isLong =
+                SHIP_NANOS * profiles.stream().mapToDouble(AtomStatistics::rows).sum()
+                        > LONG_ROUND_NANOS * capacity.machines() * capacity.cores();
         this.schemes =
                 new GridSchemeEnumerator(statistics, features.bands() ? BandSelector.among(statistics) : List.of());
         var selectivity = new SelectivityEstimator(statistics);
@@ -184,7 +197,7 @@ public final class GridPlanner {
         double busiest = shares.load() / shares.rows();
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
         double time = work * Math.max(busiest, shares.mostPoints()) * waves
-                + work / capacity.machines() * (capacity.queries() - 0.75);
+                + work / capacity.machines() * ((isLong ? QUERIES_DURING_LONG_ROUND : capacity.queries()) - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
         return time * exposed;
     }
@@ -203,18 +216,26 @@ public final class GridPlanner {
                 + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
     }
 
+    /**
+     * Whether whole cells fit in memory. A short round in a crowd leaves room for another's. Cells that do not fit may
+     * plan with all the memory, since the scheduler charges a round for its whole cells.
+     */
     private boolean fits(ShareAssignment shares) {
-        double atOnce = capacity.workers().isEmpty()
-                ? 1
-                : Math.min(capacity.cores(), Math.ceil((double) shares.cells() / capacity.machines()));
-        return spillCosts.cellBytes(shares) * atOnce <= capacity.memoryBytes()
+        double atOnce = capacity.workers().isPresent()
+                ? Math.ceil((double) shares.cells() / capacity.machines())
+                : isInCrowd() ? 2 : 1;
+        return spillCosts.cellBytes(shares) * Math.min(capacity.cores(), atOnce) <= capacity.memoryBytes()
                 && spillCosts.fitsArrays(
                         shares, BucketRefinement.steps(shares, 1).findFirst().orElseThrow());
     }
 
+    private boolean isInCrowd() {
+        return !isLong && capacity.queries() > 1;
+    }
+
     private int[] forRecovery(ShareAssignment shares) {
         boolean worthSharing = capacity.machines() > 3
-                && capacity.queries() == 1
+                && !isInCrowd()
                 && (shares.load() >= WORTH_SHARING_AFTER_LOSS_ROWS || features.eager());
         return BucketRefinement.finest(shares, !worthSharing ? 1 : capacity.machines() < 16 ? 8 : 32);
     }

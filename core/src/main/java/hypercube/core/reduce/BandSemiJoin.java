@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
+import hypercube.core.tile.RowSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,20 +13,31 @@ import java.util.List;
  * two atoms. It works on a batch of keys, one measure at a time, and searches only each row's {@link PartnerWindow}.
  */
 final class BandSemiJoin {
-    /** A row whose search has gone on for longer is kept. */
-    private static final int MOST_TRIES = 256;
+    /** A row whose search has taken more steps is kept. A step tries one partner, or rules out a block of them. */
+    private static final int MOST_STEPS = 256;
 
-    /** Trying more pairs than this for each row of a key costs more than two semi-joins, which stop at one partner. */
-    private static final int MOST_PAIRS_PER_ROW = 8;
+    /** What each of the source's rows adds to the steps of a batch, if the searches are to decide those rows too. */
+    private static final int STEPS_PER_PARTNER = 32;
+
+    /** Indexing a row of the source costs about as much as trying so many pairs. */
+    private static final int PAIRS_WORTH_INDEXING = 3;
 
     private final MeasureBand[] bands;
     private final boolean carriesMasks;
     private final FormulaEvaluator evaluator = new FormulaEvaluator();
     private final PartnerWindow window = new PartnerWindow();
+    private final BandBitmap bitmap = new BandBitmap();
 
     /** How many of the bands every row of a window meets: the first, or none. */
     private int impliedBands;
 
+    /** The band that the bitmap has for this batch, or null. */
+    private MeasureBand indexed;
+
+    private long spareSteps;
+    private int markedFrom;
+    private int markedTo;
+    private long[] wanted = new long[0];
     private long[] kept = new long[0];
     private long[] suffixMasks = new long[0];
 
@@ -47,162 +59,194 @@ final class BandSemiJoin {
     long[] match(CandidateRows target, CandidateRows source, int keyCount) {
         load(target, source, keyCount);
         long[] partnerMasks = carriesMasks ? source.masks : null;
-        if (partnerMasks != null && suffixMasks.length < source.count) {
-            suffixMasks = new long[source.rows.length];
+        if (bands.length == 0) {
+            matchKeys(target, source, keyCount, partnerMasks);
+            return wanted;
         }
-        for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
-            int to = target.ends[key];
-            int last = source.ends[key];
-            if (first == last) {
-                Arrays.fill(kept, from, to, 0);
-            } else if (partnerMasks != null && bands.length > 0) {
-                narrowMasks(from, to, first, last, partnerMasks);
-            } else if (partnerMasks != null) {
-                long union = union(partnerMasks, first, last);
-                for (int row = from; row < to; row++) {
-                    kept[row] &= union;
-                }
-            } else if (bands.length > 0) {
-                findPartners(from, to, first, last);
-            }
+        boolean needsNoMasks = partnerMasks == null
+                || window.pairs > PAIRS_WORTH_INDEXING * (long) source.count && narrowToUnions(source);
+        boolean isDecided = needsNoMasks && bands.length == impliedBands;
+        Arrays.fill(kept, 0, target.count, 0);
+        for (int at = 0; at < window.count; at++) {
+            int row = window.rows[at];
+            kept[row] = isDecided ? wanted[row] : supported(row, window.starts[at], window.ends[at], partnerMasks);
         }
         return kept;
     }
 
-    /** Whether it is worth trying {@link #markPairs} for. */
+    /** Whether {@link #markPairs} can do its work. */
     boolean hasOnlyBounds() {
         return bands.length > 0 && !carriesMasks;
     }
 
-    /**
-     * Does this semi-join and its reverse at once, by listing the pairs and marking both of their rows. At a key with too
-     * many pairs for that it marks all the rows. Returns how many rows such keys have.
-     */
-    int markPairs(CandidateRows target, CandidateRows source, int keyCount) {
+    /** Does this semi-join and its reverse at once, by marking the rows of both sides that have a partner. */
+    void markPairs(CandidateRows target, CandidateRows source, int keyCount) {
         load(target, source, keyCount);
-        int undecidedRows = 0;
-        for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
-            int to = target.ends[key];
-            int last = source.ends[key];
-            if (from < to && first < last && !markPairs(from, to, first, last, target.marks, source.marks)) {
-                Arrays.fill(target.marks, from, to, -1);
-                Arrays.fill(source.marks, first, last, -1);
-                undecidedRows += to - from + last - first;
-            }
+        spareSteps = (long) STEPS_PER_PARTNER * source.count;
+        markedFrom = markedTo = 0;
+        for (int at = 0; at < window.count; at++) {
+            int row = window.rows[at];
+            long found = bands.length == impliedBands
+                    ? markAll(window.starts[at], window.ends[at], source.marks)
+                    : markPartners(row, window.starts[at], window.ends[at], source.marks);
+            target.marks[row >>> 6] |= found << row;
         }
-        return undecidedRows;
     }
 
     private void load(CandidateRows target, CandidateRows source, int keyCount) {
-        kept = kept.length < target.count ? new long[target.rows.length] : kept;
+        if (wanted.length < target.count) {
+            wanted = new long[target.rows.length];
+            kept = new long[target.rows.length];
+        }
         if (target.masks == null) {
-            Arrays.fill(kept, 0, target.count, -1);
+            Arrays.fill(wanted, 0, target.count, -1);
         } else {
-            System.arraycopy(target.masks, 0, kept, 0, target.count);
+            System.arraycopy(target.masks, 0, wanted, 0, target.count);
         }
-        if (bands.length > 0) {
-            for (MeasureBand band : bands) {
-                band.load(target, source, keyCount, evaluator, kept);
-            }
-            Arrays.sort(bands, Comparator.comparingDouble(MeasureBand::disorder));
-            impliedBands = window.load(bands, source, keyCount) ? 1 : 0;
+        if (bands.length == 0) {
+            return;
+        }
+        for (MeasureBand band : bands) {
+            band.load(target, source, keyCount, evaluator, wanted);
+        }
+        Arrays.sort(bands, Comparator.comparingDouble(MeasureBand::disorder));
+        impliedBands = window.load(bands, source, keyCount) ? 1 : 0;
+        window.find(target, source, keyCount, wanted);
+        boolean hasLongWindows = window.pairs > PAIRS_WORTH_INDEXING * ((long) source.count + window.count);
+        indexed = hasLongWindows && bands.length > impliedBands ? narrowestBand() : null;
+        if (indexed != null) {
+            bitmap.load(indexed.values, source.count);
         }
     }
 
-    /** Gives up, and returns false, as soon as the rows so far have tried more than their share of the pairs. */
-    private boolean markPairs(int from, int to, int first, int last, long[] targetMarks, long[] sourceMarks) {
-        long share = MOST_PAIRS_PER_ROW * (1L + (last - first) / (to - from));
-        long allowed = MOST_TRIES;
-        for (int row = from, start = first; row < to; row++) {
-            if (kept[row] != 0) {
-                int partner = start = window.start(row, first, last, start);
-                long found = 0;
-                for (; partner < last && !window.endsBefore(row, partner); partner++) {
-                    if (meets(row, partner)) {
-                        sourceMarks[partner] = found = -1;
-                    }
-                }
-                targetMarks[row] |= found;
-                allowed += share - (partner - start);
-                if (allowed < 0) {
-                    return false;
-                }
-            }
-        }
-        return true;
+    /** A guess at the band that rules out most of a window. */
+    private MeasureBand narrowestBand() {
+        return Arrays.stream(bands)
+                .filter(band -> band.floor != null && band.ceiling != null)
+                .filter(band -> band.disorder() >= PartnerWindow.MOST_DISORDER)
+                .findFirst()
+                .orElse(bands[bands.length - 1]);
     }
 
-    /** For the target's rows {@code from..to} and the source's {@code first..last}, which have one key. */
-    private void findPartners(int from, int to, int first, int last) {
-        for (int row = from, start = first; row < to; row++) {
-            if (kept[row] != 0) {
-                int partner = start = window.start(row, first, last, start);
-                int giveUp = Math.min(last, start + MOST_TRIES);
-                while (partner < giveUp && !window.endsBefore(row, partner) && !meets(row, partner)) {
-                    partner++;
-                }
-                if (partner == last || window.endsBefore(row, partner)) {
-                    kept[row] = 0;
-                }
+    private void matchKeys(CandidateRows target, CandidateRows source, int keyCount, long[] partnerMasks) {
+        for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
+            int last = source.ends[key];
+            long union = partnerMasks != null ? union(partnerMasks, first, last) : first == last ? 0 : -1;
+            for (int row = from; union != -1 && row < target.ends[key]; row++) {
+                wanted[row] &= union;
             }
         }
     }
 
     /**
-     * The union of the masks in a sliding window takes constant time for each row: it is the union of a suffix of the
-     * older rows, whose unions were all computed at once, and of the rows that have entered since. That window only
-     * moves forward, so a row whose own starts earlier has the rows in between added.
+     * Returns 1 if the row has a partner, and otherwise 0. Once it has one, only rows that are not marked yet are tried. A
+     * search that has run out of steps marks the rest of its window.
      */
-    private void narrowMasks(int from, int to, int first, int last, long[] partnerMasks) {
-        int start = first;
-        int oldest = first;
-        int middle = first;
-        int end = first;
-        long entered = 0;
-        for (int row = from; row < to; row++) {
-            if (kept[row] == 0) {
-                continue;
+    private long markPartners(int row, int start, int end, long[] marks) {
+        long found = 0;
+        int steps = 0;
+        for (int block = start >>> 6; block <= end - 1 >>> 6; block++) {
+            if (++steps > MOST_STEPS + spareSteps) {
+                spareSteps = 0;
+                return markAll(block << 6, end, marks);
             }
-            start = window.start(row, first, last, start);
-            oldest = Math.max(oldest, start);
-            for (end = Math.max(oldest, end); end < last && !window.endsBefore(row, end); end++) {
-                entered |= partnerMasks[end];
+            long marked = marks[block];
+            for (long left = candidates(row, block, start, end); (left &= ~(marked & -found)) != 0; left &= left - 1) {
+                long meets = meets(row, block << 6 | Long.numberOfTrailingZeros(left)) ? 1 : 0;
+                marked |= left & -left & -meets;
+                found |= meets;
+                steps++;
             }
-            if (oldest > middle) {
-                long union = 0;
-                for (int partner = end - 1; partner >= oldest; partner--) {
-                    suffixMasks[partner] = union |= partnerMasks[partner];
-                }
-                middle = end;
-                entered = 0;
-            }
-            long earlier = oldest - start > MOST_TRIES ? -1 : union(partnerMasks, start, oldest);
-            long wanted = kept[row] & (earlier | (oldest < middle ? suffixMasks[oldest] | entered : entered));
-            boolean isDecided = wanted == 0 || bands.length == impliedBands && !window.endsBefore(row, end - 1);
-            kept[row] = isDecided ? wanted : wanted & ~unsupported(row, start, end, partnerMasks, wanted);
+            marks[block] = marked;
         }
+        spareSteps -= Math.min(spareSteps, Math.max(0, steps - MOST_STEPS));
+        return found;
     }
 
-    /** The wanted bits that no partner has, once all the bands are applied. */
-    private long unsupported(int row, int start, int end, long[] partnerMasks, long wanted) {
-        for (int partner = start; partner < end && wanted != 0 && !window.endsBefore(row, partner); partner++) {
-            if (partner - start == MOST_TRIES) {
-                return 0;
-            } else if ((partnerMasks[partner] & wanted) != 0 && meets(row, partner)) {
-                wanted &= ~partnerMasks[partner];
+    /** Returns 1. It passes over the stretch that it has marked last, since a busy key's windows overlap. */
+    private long markAll(int start, int end, long[] marks) {
+        if (end - start <= Long.SIZE) {
+            RowSets.addAll(marks, start, end);
+        } else if (start > markedTo || end < markedFrom) {
+            RowSets.addAll(marks, markedFrom = start, markedTo = end);
+        } else {
+            RowSets.addAll(marks, start, markedFrom);
+            RowSets.addAll(marks, markedTo, end);
+            markedFrom = Math.min(start, markedFrom);
+            markedTo = Math.max(end, markedTo);
+        }
+        return 1;
+    }
+
+    /**
+     * The wanted bits that some partner has, or all of them if the search takes too long.
+     *
+     * @param partnerMasks null if every partner has all the bits
+     */
+    private long supported(int row, int start, int end, long[] partnerMasks) {
+        long missing = wanted[row];
+        for (int block = start >>> 6, steps = 0; block <= end - 1 >>> 6 && missing != 0; block++) {
+            if (++steps > MOST_STEPS) {
+                return wanted[row];
+            }
+            for (long left = candidates(row, block, start, end); left != 0 && missing != 0; left &= left - 1) {
+                int partner = block << 6 | Long.numberOfTrailingZeros(left);
+                long mask = partnerMasks == null ? -1 : partnerMasks[partner];
+                missing &= meets(row, partner) ? ~mask : -1;
+                steps++;
             }
         }
-        return wanted;
+        return wanted[row] & ~missing;
+    }
+
+    /** Those of a block's rows that are in the window, unless the bitmap rules them out. */
+    private long candidates(int row, int block, int start, int end) {
+        long rows = -1L << Math.max(0, start - (block << 6)) & -1L >>> Math.max(0, (block + 1 << 6) - end);
+        return indexed == null
+                ? rows
+                : rows
+                        & bitmap.rowsBetween(
+                                block, bitmap.bucketOf(indexed.low[row]), bitmap.bucketOf(indexed.high[row]));
+    }
+
+    /**
+     * Narrows what each row wants to the union of the masks in a sliding window, in constant time for each row. That is the
+     * union of a suffix of the older rows, whose unions were all computed at once, and of the rows that have entered since.
+     * The sliding window only moves forward, so a row whose own starts earlier is left as it is.
+     *
+     * @return whether each union was that of exactly the row's window
+     */
+    private boolean narrowToUnions(CandidateRows source) {
+        suffixMasks = suffixMasks.length < source.count ? new long[source.rows.length] : suffixMasks;
+        boolean areExact = true;
+        long entered = 0;
+        for (int at = 0, oldest = 0, middle = 0, end = 0; at < window.count; at++) {
+            int start = window.starts[at];
+            areExact &= start >= oldest && window.ends[at] >= end;
+            if (start >= middle) {
+                middle = end = window.ends[at];
+                entered = 0;
+                long union = 0;
+                for (int partner = end - 1; partner >= start; partner--) {
+                    suffixMasks[partner] = union |= source.masks[partner];
+                }
+                oldest = start;
+            }
+            for (; end < window.ends[at]; end++) {
+                entered |= source.masks[end];
+            }
+            wanted[window.rows[at]] &= start < oldest ? -1 : suffixMasks[start] | entered;
+        }
+        return areExact;
     }
 
     /** For a partner in the row's window. The bands that made the window are the least likely to fail, and come last. */
     private boolean meets(int row, int partner) {
-        for (int index = bands.length - 1; index >= impliedBands; index--) {
-            if (!bands[index].allows(row, partner)) {
-                return false;
-            }
+        boolean meets = bands[bands.length - 1].allows(row, partner);
+        for (int index = bands.length - 2; index >= impliedBands && meets; index--) {
+            meets = bands[index].allows(row, partner);
         }
-        return true;
+        return meets;
     }
 
     private static long union(long[] masks, int from, int to) {

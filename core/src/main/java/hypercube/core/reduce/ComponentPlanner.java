@@ -32,6 +32,9 @@ final class ComponentPlanner {
     private static final int MOST_SEEDINGS = 3;
     private static final double WORTH_SEEDING_AGAIN = 0.7;
 
+    /** So many paths end in 99% of a mask's 64 buckets, so hardly a row is found to be in no ring. */
+    private static final double PATHS_THAT_FILL_A_MASK = 5 * Long.SIZE;
+
     final Component component;
 
     private final ReductionPlan plan;
@@ -148,7 +151,8 @@ final class ComponentPlanner {
         boolean pays = seeded.size() < MOST_SEEDINGS
                 && rows >= plan.limits().leastMaskedRows()
                 && rows <= plan.limits().mostMaskedRows()
-                && rows < WORTH_SEEDING_AGAIN * rowsWhenSeeded;
+                && rows < WORTH_SEEDING_AGAIN * rowsWhenSeeded
+                && forecast.pathsRoundRing(plan) < PATHS_THAT_FILL_A_MASK;
         return selector.liveJunctions()
                 .filter(junction -> pays && cyclicEnds(junction).findAny().isPresent())
                 .min(Comparator.<Junction, Boolean>comparing(seeded::contains)

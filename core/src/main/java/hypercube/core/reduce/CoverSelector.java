@@ -1,7 +1,8 @@
 package hypercube.core.reduce;
 
 import hypercube.core.layout.LocalLayout.TableSummary;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +21,7 @@ public final class CoverSelector {
 
     private final ToDoubleFunction<ReductionPlan.Relation> selectivity;
     private final boolean isEager;
-    private final Map<CoveringQuery.Form, CoveringQuery> covers = new HashMap<>();
+    private final Map<CoveringQuery.Form, CoveringQuery> covers = new LinkedHashMap<>();
 
     /**
      * @param selectivity about what part of its table passes an atom's own filters
@@ -39,7 +40,7 @@ public final class CoverSelector {
                 .filter(this::isCostly)
                 .map(CoveringQuery::coreOf)
                 .filter(core -> !core.links().isEmpty())
-                .collect(Collectors.groupingBy(CoveringQuery::formOf))
+                .collect(Collectors.groupingBy(CoveringQuery::formOf, LinkedHashMap::new, Collectors.toList()))
                 .forEach((form, cores) -> {
                     var cover = new CoveringQuery(cores, limits, tables);
                     if (isEager ? cores.size() > 1 : pays(cover, cores)) {
@@ -52,10 +53,25 @@ public final class CoverSelector {
         return List.copyOf(covers.values());
     }
 
-    /** One that the query implies. The query need not be of the batch. */
+    /**
+     * One that the query implies: that of its own form, or else the strictest of the others, which the batch reduces in any
+     * case. The query need not be of the batch. See journal/borrowed-covers.md.
+     */
     public Optional<CoveringQuery> coverFor(ReductionPlan query) {
-        return Optional.ofNullable(covers.get(CoveringQuery.formOf(CoveringQuery.coreOf(query))))
-                .filter(cover -> isCostly(query) && cover.atomsFor(query).isPresent());
+        ReductionPlan core = CoveringQuery.coreOf(query);
+        List<CoveringQuery> implied = covers.values().stream()
+                .filter(cover -> cover.isImpliedBy(core))
+                .toList();
+        if (implied.isEmpty() || !isEager && start(query) < CHEAP_FRACTION) {
+            return Optional.empty();
+        }
+        CoveringQuery own = covers.get(CoveringQuery.formOf(core));
+        return implied.stream()
+                .max(Comparator.<CoveringQuery, Boolean>comparing(cover -> cover == own)
+                        .thenComparingLong(cover -> implied.stream()
+                                .filter(other -> other.isImpliedBy(cover.plan()))
+                                .count())
+                        .thenComparingDouble(cover -> -start(cover.plan())));
     }
 
     /** About how many of the table's rows pass the atom's own filters. A reduction under a cover sees only the cover's. */

@@ -62,15 +62,18 @@ public final class CoveringQuery {
 
     /** For each of the query's atoms, this one's that stands for it or -1. Empty unless the query implies this one. */
     public Optional<int[]> atomsFor(ReductionPlan query) {
-        int[] atoms = coreAtoms(query);
-        ReductionPlan core = coreOf(query);
-        boolean isImplied = formOf(core).equals(form)
+        return isImpliedBy(coreOf(query)) ? Optional.of(coreAtoms(query)) : Optional.empty();
+    }
+
+    /** The core must have the same atoms and links. It may have more filters and bounds than any member has. */
+    boolean isImpliedBy(ReductionPlan core) {
+        return core.links().equals(form.links())
+                && core.atoms().stream().map(Relation::table).toList().equals(form.tables())
                 && IntStream.range(0, core.atoms().size())
                         .allMatch(atom ->
                                 implies(core.atoms().get(atom), plan.atoms().get(atom)))
                 && plan.bounds().stream()
                         .allMatch(loose -> core.bounds().stream().anyMatch(own -> implies(own, loose)));
-        return isImplied ? Optional.of(atoms) : Optional.empty();
     }
 
     boolean limitsAnything() {

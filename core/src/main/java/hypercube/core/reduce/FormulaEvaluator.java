@@ -10,6 +10,8 @@ final class FormulaEvaluator {
     /** By depth in the formula. */
     private final List<double[]> operands = new ArrayList<>();
 
+    private long[] words = new long[0];
+
     /** Returns whether any of the values may be null. */
     boolean evaluate(Formula formula, CandidateRows rows, double[] values) {
         return evaluate(formula, rows, values, 0);
@@ -17,7 +19,8 @@ final class FormulaEvaluator {
 
     private boolean evaluate(Formula formula, CandidateRows rows, double[] values, int depth) {
         if (formula instanceof Formula.Read read) {
-            return rows.shard.column(read.column()).values(rows.rows, rows.count, read.floating(), values);
+            words = words.length < rows.count ? new long[rows.rows.length] : words;
+            return rows.shard.column(read.column()).values(rows.rows, rows.count, read.floating(), words, values);
         }
         return formula instanceof Formula.Sum sum
                 ? add(sum, rows, values, depth)

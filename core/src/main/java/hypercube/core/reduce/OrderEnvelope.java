@@ -1,6 +1,5 @@
 package hypercube.core.reduce;
 
-import hypercube.core.layout.PackedColumn;
 import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
@@ -19,7 +18,7 @@ final class OrderEnvelope {
     /** Reading the source's measures for it pays only if the target has so many times the rows at a key. */
     private static final int WORTH_NARROWING = 2;
 
-    private final PackedColumn order;
+    private final RangeSearches.SortedWords orderWords;
     private final double targetRowsPerKey;
     private final Limits[] limits;
     private final FormulaEvaluator evaluator = new FormulaEvaluator();
@@ -27,10 +26,13 @@ final class OrderEnvelope {
     private final double[] high = new double[CandidateRows.BATCH_KEYS];
     private final double[] ownLow = new double[CandidateRows.BATCH_KEYS];
     private final double[] ownHigh = new double[CandidateRows.BATCH_KEYS];
+    private final long[] words = new long[CandidateRows.BATCH_KEYS];
+    private final int[] starts = new int[CandidateRows.BATCH_KEYS];
+    private final int[] groupEnds = new int[CandidateRows.BATCH_KEYS];
     private double[] values = new double[0];
 
     private OrderEnvelope(CandidateRows target, int orderColumn, Limits[] limits) {
-        this.order = target.shard.column(orderColumn);
+        this.orderWords = target.shard.column(orderColumn)::words;
         this.targetRowsPerKey = target.rowsPerKey();
         this.limits = limits;
     }
@@ -88,28 +90,22 @@ final class OrderEnvelope {
         return true;
     }
 
-    /** The first of a key's rows {@code from..to} that is not below the envelope. */
-    int start(int key, int from, int to) {
-        double floor = low[key];
-        while (from < to) {
-            int middle = from + to >>> 1;
-            boolean isBelow = order.word(middle) < floor;
-            from = isBelow ? middle + 1 : from;
-            to = isBelow ? to : middle;
+    /** Narrows each key's range of rows. The limits are rounded outwards, since a long word may not fit a double. */
+    void narrow(RangeSearches ranges, int keyCount) {
+        System.arraycopy(ranges.to, 0, groupEnds, 0, keyCount);
+        for (int key = 0; key < keyCount; key++) {
+            words[key] = (long) Math.ceil(Math.nextDown(low[key]));
         }
-        return from;
-    }
-
-    /** The first of a key's rows {@code from..to} that is above the envelope. */
-    int end(int key, int from, int to) {
-        double ceiling = high[key];
-        while (from < to) {
-            int middle = from + to >>> 1;
-            boolean isAbove = order.word(middle) > ceiling;
-            from = isAbove ? from : middle + 1;
-            to = isAbove ? middle : to;
+        ranges.close(orderWords, words, keyCount);
+        for (int key = 0; key < keyCount; key++) {
+            long last = (long) Math.floor(Math.nextUp(high[key]));
+            words[key] = last + 1;
+            starts[key] = ranges.from[key];
+            ranges.from[key] = last == Long.MAX_VALUE ? groupEnds[key] : starts[key];
+            ranges.to[key] = groupEnds[key];
         }
-        return from;
+        ranges.close(orderWords, words, keyCount);
+        System.arraycopy(starts, 0, ranges.from, 0, keyCount);
     }
 
     /** A null measure is NaN, and so is the limit of a key that has only such. Neither wins a comparison. */

@@ -8,10 +8,19 @@ package hypercube.core.reduce;
  * ceiling once the second has passed it. The more nearly the rows are sorted by the measure, the narrower is the window.
  */
 final class PartnerWindow {
-    private static final double MOST_DISORDER = 0.3;
+    static final double MOST_DISORDER = 0.3;
 
-    /** The next row's window mostly starts within so many rows of the last one's. */
-    private static final int NEAR_ROWS = 8;
+    /** How many of the target's rows have a window that is not empty. */
+    int count;
+
+    /** Those rows in their order, and where their windows start and end among the source's. */
+    int[] rows = new int[0];
+
+    int[] starts = new int[0];
+    int[] ends = new int[0];
+
+    /** The rows of all windows together. */
+    long pairs;
 
     private double[] floors;
     private double[] ceilings;
@@ -42,33 +51,38 @@ final class PartnerWindow {
         return opening == closing && opening.isSorted();
     }
 
-    /** Where the row's window starts among the source's rows {@code first..last}. It is quickest near {@code guess}. */
-    int start(int row, int first, int last, int guess) {
-        double floor = floors[row];
-        if (guess > first && maxima[guess - 1] >= floor) {
-            return reaching(floor, first, guess - 1);
+    /** @param wanted by the target's rows, 0 for those that need no window */
+    void find(CandidateRows target, CandidateRows source, int keyCount, long[] wanted) {
+        if (rows.length <= target.count) {
+            rows = new int[target.rows.length + 1];
+            starts = new int[rows.length];
+            ends = new int[rows.length];
         }
-        for (int near = Math.min(last, guess + NEAR_ROWS); guess < near; guess++) {
-            if (maxima[guess] >= floor) {
-                return guess;
+        count = 0;
+        pairs = 0;
+        for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
+            int partners = source.ends[key] - first;
+            for (int row = from, to = partners == 0 ? from : target.ends[key]; row < to; row++) {
+                add(row, first, partners, wanted[row]);
             }
         }
-        return reaching(floor, guess, last);
     }
 
-    /** Whether the row's window has ended before this row of the source. */
-    boolean endsBefore(int row, int partner) {
-        return minima[partner] > ceilings[row];
-    }
-
-    private int reaching(double floor, int from, int to) {
-        while (from < to) {
-            int middle = from + to >>> 1;
-            boolean hasReached = maxima[middle] >= floor;
-            from = hasReached ? from : middle + 1;
-            to = hasReached ? middle : to;
+    /** Searches for both ends at once. The steps are the same for all rows of a key, so no branch is mispredicted. */
+    private void add(int row, int first, int partners, long wanted) {
+        double floor = floors[row];
+        double ceiling = ceilings[row];
+        int start = first;
+        int end = first;
+        for (int left = partners + 1, half; (half = left >>> 1) > 0; left -= half) {
+            start = maxima[start + half - 1] >= floor ? start : start + half;
+            end = minima[end + half - 1] > ceiling ? end : end + half;
         }
-        return from;
+        rows[count] = row;
+        starts[count] = start;
+        ends[count] = end;
+        count += start - end >>> 31 & (int) ((wanted | -wanted) >>> 63);
+        pairs += Math.max(0, end - start);
     }
 
     private double[] runningMaxima(double[] values, CandidateRows source, int keyCount) {

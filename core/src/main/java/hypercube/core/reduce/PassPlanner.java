@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,6 +105,18 @@ final class PassPlanner {
     /** Once it is done: whether these rows will be read, or be started from by another reduction. */
     boolean isWanted(AtomCopy rows) {
         return kept.contains(rows) && plan.atoms().get(rows.atom()).readCopy() != Relation.NEVER_READ;
+    }
+
+    /** The live rows that may have masks, counted in each copy. Empty unless a component has its turn for masks. */
+    OptionalLong maskedCopies() {
+        return masking == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(masking.component.atoms().stream()
+                        .flatMap(atom ->
+                                IntStream.range(0, LayoutSpec.MOST_COPIES).mapToObj(copy -> new AtomCopy(atom, copy)))
+                        .filter(counts::isKnown)
+                        .mapToLong(counts::rows)
+                        .sum());
     }
 
     boolean isEmpty(int atom) {

@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import hypercube.core.reduce.HopGraph.End;
 import hypercube.core.reduce.HopGraph.Junction;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A rough forecast of the partial tuples that a join of a component's survivors forms. */
@@ -60,6 +62,35 @@ final class PathForecast {
             paths *= fanOut(next.get(), reached);
             ends(next.get()).forEach(end -> reached.add(end.hop));
         }
+    }
+
+    /**
+     * If the component's only cycle is a ring without bounds, about how many paths lead round it from a row of the hop that
+     * has fewest such paths. Otherwise it is 0. Keys count as equally busy, so that no hub inflates the figure.
+     */
+    double pathsRoundRing(ReductionPlan plan) {
+        Map<Integer, List<End>> hops = new TreeMap<>();
+        for (Junction junction : graph.junctions) {
+            List<End> cyclic =
+                    junction.inner().stream().filter(end -> end.isCyclic).toList();
+            if (cyclic.size() > 2) {
+                return 0;
+            }
+            cyclic.forEach(end ->
+                    hops.computeIfAbsent(end.hop, any -> new ArrayList<>()).add(end));
+        }
+        List<End> all = hops.values().stream().flatMap(List::stream).toList();
+        if (all.isEmpty()
+                || all.size() != 2 * hops.size()
+                || all.stream()
+                        .anyMatch(one -> all.stream().anyMatch(other -> HopGraph.haveBounds(plan, one, other)))) {
+            return 0;
+        }
+        return hops.values().stream()
+                .mapToDouble(ends -> Math.min(rowsPerKey(ends.get(0)), rowsPerKey(ends.get(ends.size() - 1))))
+                .sorted()
+                .limit(hops.size() - 1L)
+                .reduce(1, (product, rows) -> product * rows);
     }
 
     /** How many partners a path has at the link, in the end that has most. */

@@ -43,6 +43,11 @@ final class PredicateCache {
         return recent.computeIfAbsent(predicate.id(), id -> new CachedPredicate(predicate));
     }
 
+    /** Drops what it knows of the shard, so that the shard can be freed. */
+    synchronized void forget(KeyedShard shard) {
+        recent.values().forEach(predicate -> predicate.memos.remove(shard));
+    }
+
     static final class CachedPredicate {
         private final RowPredicate predicate;
         private final int[] columns;
@@ -151,7 +156,7 @@ final class PredicateCache {
                     int kept = 0;
                     for (int from = 0; from < count; from += BATCH_ROWS) {
                         int batch = Math.min(BATCH_ROWS, count - from);
-                        IntPredicate test = compiled.apply(shard.gather(columns, rows, from, batch));
+                        IntPredicate test = compiled.apply(shard.view(columns, rows, from, batch));
                         for (int i = 0; i < batch; i++) {
                             rows[kept] = rows[from + i];
                             kept += test.test(i) ? 1 : 0;

@@ -92,6 +92,8 @@ final class QuorumFilter {
         private final long[] kept;
         private int group;
 
+        private final int shardRows;
+
         /** The places in {@code rows} of the key that was last taken. */
         int from;
 
@@ -99,13 +101,14 @@ final class QuorumFilter {
 
         Cursor(KeyedShard shard, LiveRows live, int timeColumn) {
             groups = shard.groups();
-            rows = RowSets.rows(live.bits);
+            rows = live.rows();
             times = timeColumn < 0
                     ? null
                     : shard.gather(new int[] {timeColumn}, rows, 0, rows.length).words(0);
             int firstHeavy = Arrays.binarySearch(rows, groups.start(groups.ordinary()));
             ordinaryRows = firstHeavy < 0 ? -firstHeavy - 1 : firstHeavy;
-            kept = RowSets.none(shard.size());
+            shardRows = shard.size();
+            kept = RowSets.none(shardRows);
             IntStream.range(ordinaryRows, rows.length).forEach(index -> RowSets.add(kept, rows[index]));
             group = hasKey() ? groups.groupOf(rows[0]) : 0;
         }
@@ -143,7 +146,7 @@ final class QuorumFilter {
         }
 
         LiveRows result() {
-            return new LiveRows(kept, null);
+            return LiveRows.ofBitmap(shardRows, kept);
         }
 
         private boolean isInAStretch(long tick, int stretches) {

@@ -92,9 +92,15 @@ public record ReductionPlan(
      * @param leastMaskedRows cycle masks are worth their cost from so many survivors on
      * @param mostMaskedRows with more survivors than this, there is no memory for their masks
      * @param coversOthers whether other reductions will start from this one, and so need its survivors in every copy
+     * @param isInteractive whether its query is in no batch, and so goes first. The survivors do not depend on it
      */
-    public record Limits(long enoughRows, long leastMaskedRows, long mostMaskedRows, boolean coversOthers)
-            implements Serializable {}
+    public record Limits(
+            long enoughRows, long leastMaskedRows, long mostMaskedRows, boolean coversOthers, boolean isInteractive)
+            implements Serializable {
+        public Limits(long enoughRows, long leastMaskedRows, long mostMaskedRows, boolean coversOthers) {
+            this(enoughRows, leastMaskedRows, mostMaskedRows, coversOthers, false);
+        }
+    }
 
     /** A ceiling on the passes, whatever the data. */
     public int mostPasses() {

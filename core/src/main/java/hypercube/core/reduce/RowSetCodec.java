@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
+import hypercube.core.tile.RowSets;
 
 /** Writes a stretch of a bitmap as it is where it is dense, and as a list of gaps where it is sparse. */
 final class RowSetCodec {
@@ -16,7 +17,7 @@ final class RowSetCodec {
         if (count == 0) {
             return 0;
         }
-        boolean isDense = count > (toWord - fromWord) * 6L;
+        boolean isDense = isDense(count, toWord - fromWord);
         out.number((long) count << 1 | (isDense ? 1 : 0));
         while (bits[toWord - 1] == 0) {
             toWord--;
@@ -35,30 +36,59 @@ final class RowSetCodec {
         return count;
     }
 
-    /** The set bits of a stretch that had some, counted from its start. */
-    static int[] read(ByteReader in) {
-        long header = in.number();
-        int[] positions = new int[(int) (header >>> 1)];
-        for (int count = 0, position = 0; count < positions.length; ) {
-            if ((header & 1) == 0) {
-                positions[count++] = position += in.smallNumber();
-                continue;
+    /** The same for a part of an ascending list of the set bits, which all lie in these words. */
+    static int write(int[] positions, int from, int to, int fromWord, int toWord, ByteWriter out) {
+        int last = fromWord * Long.SIZE;
+        if (isDense(to - from, toWord - fromWord)) {
+            long[] bits = new long[toWord - fromWord];
+            for (int at = from; at < to; at++) {
+                RowSets.add(bits, positions[at] - last);
             }
-            for (long word = in.word(); word != 0; word &= word - 1) {
-                positions[count++] = position + Long.numberOfTrailingZeros(word);
-            }
-            position += Long.SIZE;
+            return write(bits, 0, bits.length, out);
         }
-        return positions;
+        if (from < to) {
+            out.number((long) (to - from) << 1);
+        }
+        for (int at = from; at < to; last = positions[at++]) {
+            out.number(positions[at] - last);
+        }
+        return to - from;
     }
 
-    static byte[] encode(long[] bits) {
-        var out = new ByteWriter();
-        write(bits, 0, bits.length, out);
-        return out.toArray();
+    private static boolean isDense(int count, int words) {
+        return count > words * 6L;
+    }
+
+    /** How many bits are set in the stretch that begins with this number. */
+    static int count(long header) {
+        return (int) (header >>> 1);
+    }
+
+    /**
+     * Puts the set bits of a stretch that had some into the array, from {@code at} on.
+     *
+     * @param header its first number, which has been read
+     * @param start the position of its first bit
+     */
+    static void read(long header, ByteReader in, int start, int[] positions, int at) {
+        int end = at + count(header);
+        if ((header & 1) == 0) {
+            for (int position = start; at < end; at++) {
+                positions[at] = position += in.smallNumber();
+            }
+        }
+        for (int position = start; at < end; position += Long.SIZE) {
+            for (long word = in.word(); word != 0; word &= word - 1) {
+                positions[at++] = position + Long.numberOfTrailingZeros(word);
+            }
+        }
     }
 
     static int[] decode(byte[] bytes) {
-        return bytes.length == 0 ? new int[0] : read(new ByteReader(bytes));
+        var in = new ByteReader(bytes);
+        long header = bytes.length == 0 ? 0 : in.number();
+        int[] positions = new int[count(header)];
+        read(header, in, 0, positions, 0);
+        return positions;
     }
 }

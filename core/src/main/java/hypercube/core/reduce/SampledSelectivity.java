@@ -30,6 +30,12 @@ public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.
 
     @Override
     public double applyAsDouble(ReductionPlan.Relation atom) {
+        return RowSets.count(passingRows(atom))
+                / Math.max(1.0, samples.get(atom.table()).size());
+    }
+
+    /** Those of the table's sample. */
+    long[] passingRows(ReductionPlan.Relation atom) {
         ColumnarRows sample = samples.get(atom.table());
         long[] rows = RowSets.all(sample.size());
         for (RangeFilter range : atom.ranges()) {
@@ -41,7 +47,7 @@ public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.
                     id -> inTime.apply(() -> evaluate(predicate, sample)).orElseGet(() -> RowSets.all(sample.size())));
             rows = RowSets.keep(rows, row -> RowSets.has(own, row));
         }
-        return RowSets.count(rows) / Math.max(1.0, sample.size());
+        return rows;
     }
 
     /** A predicate that raises an error without its guards is taken to pass every row. */

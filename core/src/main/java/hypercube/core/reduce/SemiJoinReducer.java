@@ -1,10 +1,11 @@
 package hypercube.core.reduce;
 
-import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.KeySelection;
+import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
+import hypercube.core.layout.ShardRows;
 import hypercube.core.tile.ColumnarRows;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -12,13 +13,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,9 +32,6 @@ import java.util.stream.Stream;
  * timing. After a loss they can therefore be computed again, and are the same.
  */
 public final class SemiJoinReducer {
-    /** A masked row has its mask in two copies, and once more while it is revised or sent. */
-    private static final int BYTES_PER_MASKED_ROW = 24;
-
     /** No count has the bytes of the last counts' way up the tree and down again, or those of the release. */
     private static final int CLOSING_TRIPS = 3;
 
@@ -47,38 +46,44 @@ public final class SemiJoinReducer {
     private final PeerExchange exchange;
     private final PriorityThreadPool pool;
     private final Watcher watcher;
-    private final PredicateCache predicates = new PredicateCache();
+    private final PredicateCache predicates;
+    private final CoverStore covers;
+    private final LongAdder busyNanos = new LongAdder();
     private final Map<Long, Reduction> reductions = new ConcurrentHashMap<>();
 
-    /**
-     * The memory of the whole cluster. Only the first member waits for it, and the others wait for that one's counts.
-     * If each had its own queue, they could admit different reductions and then wait for each other.
-     */
-    private final MemoryQueue bitmapMemory;
-
-    private final MemoryQueue maskMemory;
+    private final ReductionMemory memory;
+    private final long workingBytes;
 
     /** @param networkBytes about what adding them up has put on the wire */
-    public record StringSizes(long[] bytes, long networkBytes) implements Serializable {}
+    public record Sums(long[] figures, long networkBytes) implements Serializable {}
 
     /** Runs one shard's part of a pass, and may stop it by force once it is cancelled, since one row can take for ever. */
     public interface Watcher {
         void run(BooleanSupplier isCancelled, Runnable work);
     }
 
-    SemiJoinReducer(LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool) {
-        this(layout, workingBytes, exchange, pool, (isCancelled, work) -> work.run());
-    }
-
-    /** @param workingBytes what reductions may hold beside the layout, on all the members together */
+    /**
+     * @param workingBytes what reductions may hold beside the layout, on all the members together
+     * @param earlier this member's reducer in an earlier generation. They share their memory and their verdicts
+     */
     public SemiJoinReducer(
-            LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool, Watcher watcher) {
+            LocalLayout layout,
+            long workingBytes,
+            PeerExchange exchange,
+            PriorityThreadPool pool,
+            Watcher watcher,
+            CoverStore covers,
+            Optional<SemiJoinReducer> earlier) {
+        this.covers = covers;
+        this.predicates = earlier.map(reducer -> reducer.predicates).orElseGet(PredicateCache::new);
         this.watcher = watcher;
         this.layout = layout;
         this.exchange = exchange;
         this.pool = pool;
-        this.bitmapMemory = new MemoryQueue(workingBytes / 4);
-        this.maskMemory = new MemoryQueue(workingBytes / 2);
+        this.workingBytes = workingBytes;
+        this.memory = earlier.map(reducer -> reducer.memory)
+                .orElseGet(() ->
+                        new ReductionMemory(workingBytes, layout.assignment().members()));
     }
 
     /** What the survivors of covering queries may take. The rest is for bitmaps and masks. */
@@ -88,7 +93,7 @@ public final class SemiJoinReducer {
 
     /** The most survivors that can have cycle masks at once. */
     public static long mostMaskedRows(long workingBytes) {
-        return workingBytes / 2 / BYTES_PER_MASKED_ROW;
+        return ReductionMemory.mostMaskedRows(workingBytes);
     }
 
     /**
@@ -105,20 +110,44 @@ public final class SemiJoinReducer {
 
     /** Stops a reduction if it still runs, and frees all that it holds. */
     public void release(long id, Throwable cause) {
-        exchange.abandon(id, cause);
-        Reduction reduction = reductions.remove(id);
-        if (reduction != null) {
-            reduction.isReleased = true;
-            reduction.returnMemory();
-        }
+        stop(id, cause);
+        covers.release(id);
     }
 
-    /**
-     * An atom's survivors in one of this member's shards, in chunks and always in the same order.
-     *
-     * @param columns the table's columns that the chunks are to have
-     */
-    public Iterator<ColumnarRows> survivors(long id, int atom, int shard, KeySelection keys, int[] columns) {
+    /** Releases every reduction, but leaves the survivors of covering queries for a later generation. */
+    public void halt(Throwable cause) {
+        reductions.keySet().forEach(id -> stop(id, cause));
+    }
+
+    /** Forgets the verdicts on the shards that none of these other generations has, with which it may share them. */
+    public void leaveVerdictsTo(List<SemiJoinReducer> others) {
+        layout.shards()
+                .filter(shard ->
+                        others.stream().flatMap(other -> other.layout.shards()).noneMatch(theirs -> theirs == shard))
+                .forEach(predicates::forget);
+    }
+
+    /** Whether the reduction has begun here, and has not been released. */
+    public boolean keeps(long id) {
+        return reductions.containsKey(id);
+    }
+
+    public LocalLayout layout() {
+        return layout;
+    }
+
+    /** How many reductions wait for memory for their bitmaps, and how many for their masks. Only the first member has any. */
+    public int[] waitingForMemory() {
+        return memory.waiting();
+    }
+
+    /** The time by the clock that its threads have spent on passes so far. */
+    public long busyNanos() {
+        return busyNanos.sum();
+    }
+
+    /** An atom's survivors in one of this member's shards, always in the same order. */
+    public ShardRows survivingRows(long id, int atom, int shard, KeySelection keys) {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
         int place = layout.assignment().place(shard);
@@ -126,8 +155,22 @@ public final class SemiJoinReducer {
         int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
         int start = reduction.tables.reading(() -> rank(rows, keys.start(keyed.groups())));
         int end = reduction.tables.reading(() -> rank(rows, keys.end(keyed.groups())));
+        return new ShardRows(keyed, rows, start, end);
+    }
+
+    /**
+     * The same in chunks, which may be read from files too.
+     *
+     * @param columns the table's columns that the chunks are to have
+     */
+    public Iterator<ColumnarRows> survivors(long id, int atom, int shard, KeySelection keys, int[] columns) {
+        Reduction reduction = find(id);
+        ShardRows surviving = survivingRows(id, atom, shard, keys);
+        var keyed = surviving.shard();
+        int[] rows = surviving.rows();
+        int end = surviving.end();
         return new Iterator<>() {
-            private int from = start;
+            private int from = surviving.start();
             private int count = CHUNK_ROWS;
 
             @Override
@@ -152,15 +195,26 @@ public final class SemiJoinReducer {
      *
      * @param columns for each of those atoms
      */
-    public CompletableFuture<StringSizes> stringBytes(long id, int[] atoms, int[][] columns) {
-        long[] own = new long[atoms.length];
+    public CompletableFuture<Sums> stringBytes(long id, int[] atoms, int[][] columns) {
+        return addUp(id, 0, atoms.length, at -> new long[] {ownStringBytes(id, atoms[at], columns[at])});
+    }
+
+    /**
+     * Adds up what all members find of a reduction's survivors, once it has ended. Every member must be told to do this.
+     *
+     * @param trip 0 or more, and another each time for the same reduction
+     * @param own gives this member's figures for each of the pieces. The sums have them all, one piece after another
+     */
+    public CompletableFuture<Sums> addUp(long id, int trip, int pieces, IntFunction<long[]> own) {
+        long[][] figures = new long[pieces][];
         return CompletableFuture.completedFuture(id)
                 .thenCompose(this::ended)
-                .thenCompose(result -> pool.newAccount()
-                        .forEach(own.length, at -> own[at] = ownStringBytes(id, atoms[at], columns[at])))
-                .thenCompose(measured -> exchange.addUp(new PeerExchange.Step(id, MEASURING_STEP), own))
-                .thenApply(
-                        sums -> new StringSizes(sums, MEASURING_TRIPS * exchange.treeBytes(Long.BYTES * sums.length)));
+                .thenCompose(result -> pool.newAccount().forEach(pieces, at -> figures[at] = own.apply(at)))
+                .thenCompose(measured -> exchange.addUp(
+                        new PeerExchange.Step(id, MEASURING_STEP - trip),
+                        Stream.of(figures).flatMapToLong(Arrays::stream).toArray()))
+                .thenApply(sums ->
+                        new Sums(sums, MEASURING_TRIPS * exchange.treeBytes(sums.length + Long.BYTES * pieces)));
     }
 
     private long ownStringBytes(long id, int atom, int[] columns) {
@@ -179,6 +233,15 @@ public final class SemiJoinReducer {
     /** Completes when this member has ended the reduction, which may be a moment after another has. */
     public CompletableFuture<ReductionResult> ended(long id) {
         return find(id).outcome.copy();
+    }
+
+    private void stop(long id, Throwable cause) {
+        exchange.abandon(id, cause);
+        Reduction reduction = reductions.remove(id);
+        if (reduction != null) {
+            reduction.isReleased = true;
+            reduction.loans.close();
+        }
     }
 
     /** How many of the sorted rows come before this one. */
@@ -203,8 +266,9 @@ public final class SemiJoinReducer {
 
         private final long id;
         private final PassPlanner planner;
-        private final PriorityThreadPool.Account threads = pool.newAccount();
-        private final ConcurrentLinkedQueue<MemoryQueue.Loan> loans = new ConcurrentLinkedQueue<>();
+        private final PriorityThreadPool.Account threads;
+        private final RowMemoryForecast forecast;
+        private final ReductionMemory.Loans loans;
         private final ShardReduction[] shards = new ShardReduction[layout.places()];
 
         /** By place, once it has ended. */
@@ -213,30 +277,36 @@ public final class SemiJoinReducer {
                 .limit(shards.length)
                 .toList();
 
-        private MemoryQueue.Loan maskLoan;
-        private int passes;
+        private int steps;
         private long filterBytes;
 
         Reduction(long id, ReductionPlan plan, LocalLayout tables) {
             this.tables = tables;
             this.id = id;
             this.plan = plan;
+            this.threads = plan.limits().coversOthers()
+                    ? pool.newSharedAccount()
+                    : plan.limits().isInteractive() ? pool.newInteractiveAccount() : pool.newAccount();
             this.planner = new PassPlanner(plan);
+            this.forecast = new RowMemoryForecast(plan);
+            this.loans = memory.new Loans(exchange.self() == 0, workingBytes, forecast.mostBytes());
         }
 
         CompletableFuture<ReductionResult> start() {
+            List<ShardOperation> first = planner.first();
             CompletableFuture.completedFuture(null)
                     .thenCompose(any -> plan.cover() == null
+                                    || !reductions.containsKey(plan.cover().reduction())
                             ? CompletableFuture.completedFuture(null)
                             : ended(plan.cover().reduction()).thenApply(result -> null))
-                    .thenCompose(any -> borrow(bitmapMemory, bitmapBytes()).granted())
+                    .thenCompose(any -> loans.begin(forecast.bytesAfter(first)))
                     .thenCompose(any -> {
                         open();
-                        return run(planner.first(), List.of(), List.of());
+                        return run(first, List.of(), List.of());
                     })
                     .whenComplete((result, failure) -> {
                         Arrays.fill(shards, null);
-                        returnMemory();
+                        loans.close();
                         if (failure == null) {
                             outcome.complete(result);
                         } else {
@@ -251,24 +321,6 @@ public final class SemiJoinReducer {
             return RowSetCodec.decode(survivors.get(place).getOrDefault(rows, new byte[0]));
         }
 
-        void returnMemory() {
-            loans.forEach(MemoryQueue.Loan::close);
-        }
-
-        /** A bit for each row of each copy that is used, and a third more for what a pass makes. */
-        private long bitmapBytes() {
-            return plan.tableRows(plan.usedCopies().toList()) / 6;
-        }
-
-        private MemoryQueue.Loan borrow(MemoryQueue memory, long bytes) {
-            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes);
-            loans.add(loan);
-            if (isReleased) {
-                loan.close();
-            }
-            return loan;
-        }
-
         private void open() {
             // The shared cache would keep a temporary table's shards after its query has ended.
             var ownPredicates = new PredicateCache();
@@ -276,42 +328,46 @@ public final class SemiJoinReducer {
             var filters = plan.atoms().stream()
                     .map(atom -> new RelationFilter(atom, atom.table() < lasting ? predicates : ownPredicates))
                     .toList();
-            Reduction cover = plan.cover() == null ? null : find(plan.cover().reduction());
-            Arrays.setAll(
-                    shards,
-                    place -> new ShardReduction(
-                            plan, tables, place, filters, rows -> covered(cover, place, rows), this::stopIfReleased));
+            Arrays.setAll(shards, place -> {
+                Map<AtomCopy, byte[]> cover = coverAt(place);
+                return new ShardReduction(
+                        plan, tables, place, filters, rows -> covered(cover, rows), this::stopIfReleased);
+            });
         }
 
-        private int[] covered(Reduction cover, int place, AtomCopy rows) {
-            int atom = cover == null ? -1 : plan.cover().atoms()[rows.atom()];
-            if (atom < 0) {
+        /** Null if it has no covering query. One that an earlier generation has reduced is only in the store. */
+        private Map<AtomCopy, byte[]> coverAt(int place) {
+            if (plan.cover() == null) {
                 return null;
             }
-            var theirs = new AtomCopy(atom, rows.copy());
-            boolean isKnown =
-                    cover.planner.isEmpty(atom) || cover.survivors.get(place).containsKey(theirs);
-            return isKnown ? cover.survivors(place, theirs) : null;
+            long cover = plan.cover().reduction();
+            return covers.survivors(cover, place)
+                    .orElseGet(() -> find(cover).survivors.get(place));
+        }
+
+        private int[] covered(Map<AtomCopy, byte[]> cover, AtomCopy rows) {
+            int atom = cover == null ? -1 : plan.cover().atoms()[rows.atom()];
+            byte[] theirs = atom < 0 ? null : cover.get(new AtomCopy(atom, rows.copy()));
+            return theirs == null ? null : RowSetCodec.decode(theirs);
         }
 
         private CompletableFuture<ReductionResult> run(
                 List<ShardOperation> pass, List<ShardOperation> before, List<byte[]> messages) {
-            var step = new PeerExchange.Step(id, passes++);
+            var step = new PeerExchange.Step(id, steps++);
             var own = new PassCounts();
+            var inbox = new TwinInbox(messages, shards.length);
+            // The loans cover what is sent. A thread that waited for a slow link would hold up other reductions.
+            var outbox = new TwinOutbox(
+                    layout.assignment().members(), (part, member) -> exchange.postAtOnce(member, step, part));
             return awaitMemory(pass)
                     .thenCompose(any -> forEachShard(place -> {
-                        var sent = new PassCounts();
-                        ObjIntConsumer<byte[]> toMember = (message, member) -> {
-                            sent.filterBytes += message.length;
-                            exchange.post(member, step, message);
-                        };
-                        PassCounts counts = tables.reading(() -> shards[place].run(pass, before, messages, toMember));
-                        counts.filterBytes = sent.filterBytes;
+                        PassCounts counts = tables.reading(() -> shards[place].run(pass, before, inbox, outbox));
                         synchronized (own) {
                             own.add(counts);
                         }
                     }))
                     .thenCompose(any -> {
+                        outbox.flush();
                         own.cpuNanos = threads.servedNanos();
                         own.networkBytes = exchange.sentBytes(id);
                         return exchange.finish(
@@ -321,18 +377,27 @@ public final class SemiJoinReducer {
         }
 
         private CompletableFuture<Void> forEachShard(IntConsumer work) {
-            return threads.forEach(shards.length, place -> watcher.run(() -> isReleased, () -> work.accept(place)));
+            return threads.forEach(shards.length, place -> {
+                long start = System.nanoTime();
+                watcher.run(() -> isReleased, () -> work.accept(place));
+                busyNanos.add(System.nanoTime() - start);
+            });
+        }
+
+        /** An empty step holds the other members back while the first one waits for a loan. */
+        private CompletableFuture<?> awaitRoomForRows(List<ShardOperation> pass) {
+            var loan = loans.beforePass(forecast.bytes(), forecast.bytesAfter(pass), forecast.mostBytes());
+            if (loan.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            var step = new PeerExchange.Step(id, steps++);
+            return loan.get().thenCompose(granted -> exchange.finish(step));
         }
 
         private CompletableFuture<Void> awaitMemory(List<ShardOperation> pass) {
             for (ShardOperation operation : pass) {
                 if (operation instanceof ShardOperation.AwaitMemory masks) {
-                    // Two reductions that each held one loan and waited for another could wait for ever.
-                    if (maskLoan != null) {
-                        maskLoan.close();
-                    }
-                    maskLoan = borrow(maskMemory, masks.rows() * BYTES_PER_MASKED_ROW);
-                    return maskLoan.granted();
+                    return loans.borrowForMasks(masks.rows());
                 }
             }
             return CompletableFuture.completedFuture(null);
@@ -342,19 +407,42 @@ public final class SemiJoinReducer {
             var all = PassCounts.sum(List.of(delivery.counts()));
             filterBytes += all.filterBytes;
             List<ShardOperation> pass = planner.next(all);
+            // The rows of one copy may yet reach another, so each is counted in full.
+            planner.maskedCopies().ifPresent(loans::shrinkMasksTo);
             if (!pass.isEmpty()) {
-                return run(pass, done, delivery.parts());
+                forecast.update(done, all);
+                return awaitRoomForRows(pass).thenCompose(any -> run(pass, done, delivery.parts()));
             }
             long closingBytes = CLOSING_TRIPS * exchange.treeBytes(delivery.counts().length);
             return keepSurvivors(all.networkBytes + closingBytes, all.cpuNanos);
         }
 
         private CompletableFuture<ReductionResult> keepSurvivors(long networkBytes, long cpuNanos) {
-            ReductionResult result = planner.result(filterBytes, networkBytes, cpuNanos);
-            return threads.forEach(
-                            shards.length,
-                            place -> survivors.get(place).putAll(shards[place].survivors(planner::isWanted)))
-                    .thenApply(kept -> result);
+            return threads.forEach(shards.length, this::keepSurvivors)
+                    .thenCompose(
+                            kept -> plan.limits().coversOthers() ? backUp() : CompletableFuture.completedFuture(0L))
+                    .thenApply(backupBytes -> planner.result(filterBytes, networkBytes + backupBytes, cpuNanos));
+        }
+
+        /** An atom that is empty is known to be so in every copy. */
+        private void keepSurvivors(int place) {
+            for (int atom = 0; atom < plan.atoms().size(); atom++) {
+                for (int copy = 0; planner.isEmpty(atom) && copy < LayoutSpec.MOST_COPIES; copy++) {
+                    survivors.get(place).put(new AtomCopy(atom, copy), new byte[0]);
+                }
+            }
+            survivors.get(place).putAll(shards[place].survivors(planner::isWanted));
+        }
+
+        private CompletableFuture<Long> backUp() {
+            var sent = new CompletableFuture<CompletableFuture<Long>>();
+            return threads.forEach(1, any -> {
+                        sent.complete(covers.keep(id, survivors));
+                        if (isReleased) {
+                            covers.release(id);
+                        }
+                    })
+                    .thenCompose(posted -> sent.join());
         }
 
         private void stopIfReleased() {

@@ -68,7 +68,11 @@ sealed interface ShardOperation {
     }
 
     /** Forgets these atoms' cycle masks, and all their copies but those that are to be kept. */
-    record Settle(List<Integer> atoms, List<AtomCopy> kept) implements ShardOperation {}
+    record Settle(List<Integer> atoms, List<AtomCopy> kept) implements ShardOperation {
+        boolean forgets(AtomCopy rows) {
+            return atoms.contains(rows.atom()) && !kept.contains(rows);
+        }
+    }
 
     /** Does nothing, so that what has been transferred is counted. */
     record Count() implements ShardOperation {}

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -50,13 +49,9 @@ final class ShardReduction implements ShardRevision.Host {
         this.stopIfCancelled = stopIfCancelled;
     }
 
-    /** @param messages those of the transfers in the pass before */
-    PassCounts run(
-            List<ShardOperation> pass,
-            List<ShardOperation> before,
-            List<byte[]> messages,
-            ObjIntConsumer<byte[]> toMember) {
-        Set<AtomCopy> changed = receive(before, messages);
+    /** @param inbox has the messages of the transfers in the pass before */
+    PassCounts run(List<ShardOperation> pass, List<ShardOperation> before, TwinInbox inbox, TwinOutbox outbox) {
+        Set<AtomCopy> changed = receive(before, inbox);
         var counts = new PassCounts();
         for (int index = 0; index < pass.size(); index++) {
             stopIfCancelled();
@@ -76,14 +71,12 @@ final class ShardReduction implements ShardRevision.Host {
                 forgetMasks(seed.component());
                 seed.atoms().forEach(rows -> seedMasks(rows, seed.salt()));
             } else if (operation instanceof ShardOperation.Settle settle) {
-                live.keySet()
-                        .removeIf(rows -> settle.atoms().contains(rows.atom())
-                                && !settle.kept().contains(rows));
+                live.keySet().removeIf(settle::forgets);
                 forgetMasks(settle.atoms());
             } else if (operation instanceof Transfer transfer) {
                 var twins = shard(transfer.from()).twins().get(transfer.toCopy());
-                TwinMessages.send(
-                        index, layout.shardAt(place), live.get(transfer.from()), twins, layout.assignment(), toMember);
+                counts.filterBytes += TwinMessages.send(
+                        index, layout.shardAt(place), live.get(transfer.from()), twins, layout.assignment(), outbox);
             }
             changed.addAll(operation.changes());
         }
@@ -102,23 +95,23 @@ final class ShardReduction implements ShardRevision.Host {
         Map<AtomCopy, byte[]> encoded = new HashMap<>();
         live.forEach((rows, left) -> {
             if (isWanted.test(rows)) {
-                encoded.put(rows, RowSetCodec.encode(left.bits));
+                encoded.put(rows, left.encode());
             }
         });
         return encoded;
     }
 
     /** Returns the copies that were told. */
-    private Set<AtomCopy> receive(List<ShardOperation> pass, List<byte[]> messages) {
+    private Set<AtomCopy> receive(List<ShardOperation> pass, TwinInbox inbox) {
         Set<AtomCopy> told = new HashSet<>();
         for (int index = 0; index < pass.size(); index++) {
             if (pass.get(index) instanceof Transfer transfer) {
                 KeyedShard shard = shard(transfer.to());
                 var twins = shard.twins().get(transfer.from().copy());
-                live.merge(
+                LiveRows known = live.get(transfer.to());
+                live.put(
                         transfer.to(),
-                        TwinMessages.receive(index, place, shard.size(), twins, messages),
-                        LiveRows::and);
+                        TwinMessages.receive(index, shard.size(), twins, inbox.sectionsFor(place), known));
                 told.add(transfer.to());
             }
         }
@@ -164,7 +157,7 @@ final class ShardReduction implements ShardRevision.Host {
         live.put(
                 rows,
                 covered == null
-                        ? new LiveRows(filter.scan(shard, stopIfCancelled), null)
+                        ? LiveRows.ofBitmap(shard.size(), filter.scan(shard, stopIfCancelled))
                         : liveRows(shard, covered, filter.keep(shard, covered, covered.length)));
     }
 
@@ -194,7 +187,7 @@ final class ShardReduction implements ShardRevision.Host {
     }
 
     private void forgetMasks(List<Integer> atoms) {
-        live.replaceAll((rows, before) -> atoms.contains(rows.atom()) ? before.withoutMasks() : before);
+        live.replaceAll((rows, before) -> atoms.contains(rows.atom()) ? before.withMasks(null) : before);
     }
 
     private void seedMasks(AtomCopy rows, int salt) {
@@ -204,7 +197,7 @@ final class ShardReduction implements ShardRevision.Host {
         long[] masks = new long[before.count];
         int group = -1;
         for (int index = 0, row = -1; index < masks.length; index++) {
-            row = RowSets.next(before.bits, row + 1, size);
+            row = before.next(row + 1, size);
             if (group < 0 || row >= groups.end(group)) {
                 group = row < groups.start(groups.ordinary())
                         ? groups.groupOf(row)
@@ -218,7 +211,7 @@ final class ShardReduction implements ShardRevision.Host {
                     : layout.spec().heavyKeys()[group - groups.ordinary()];
             masks[index] = 1L << WordHash.route(WordHash.index(key) + salt);
         }
-        live.put(rows, new LiveRows(before.bits, masks));
+        live.put(rows, before.withMasks(masks));
     }
 
     private static LiveRows liveRows(KeyedShard shard, int[] rows, int count) {

@@ -37,7 +37,9 @@ final class ShardRevision {
     private final UnionSemiJoin[] semiJoins;
 
     private final long[] keys = new long[CandidateRows.BATCH_KEYS];
-    private final boolean[] isWanted = new boolean[CandidateRows.BATCH_KEYS];
+    private final int[] rowsByKey = new int[CandidateRows.BATCH_KEYS];
+    private final int[] mostRows = new int[CandidateRows.BATCH_KEYS];
+    private final int[] secondMostRows = new int[CandidateRows.BATCH_KEYS];
     private long matchingPairs;
 
     ShardRevision(Revise revise, List<InequalityBound> bounds, Host host) {
@@ -139,27 +141,27 @@ final class ShardRevision {
 
     /** Only at the keys where the end before it still has rows. */
     private void take(int end, int keyCount) {
-        for (int key = 0; key < keyCount; key++) {
-            isWanted[key] = rowsAt(candidates[end - 1], key) > 0;
-        }
+        countRows(candidates[end - 1], keyCount);
         for (int index = 0; index < candidates[end].length; index++) {
             OrderEnvelope envelope = envelopes[end][index];
             candidates[end][index].take(
-                    keys, keyCount, isWanted, envelope != null && envelope.load(keyCount) ? envelope : null);
+                    keys, keyCount, rowsByKey, envelope != null && envelope.load(keyCount) ? envelope : null);
         }
     }
 
     /** At each key, the pairs are the product of the two largest numbers of rows. */
     private void collect(int keyCount, int pairsFactor) {
-        for (int key = 0; key < keyCount; key++) {
-            long most = 0;
-            long second = 0;
-            for (CandidateRows[] end : candidates) {
-                int rows = rowsAt(end, key);
-                second = Math.max(second, Math.min(most, rows));
-                most = Math.max(most, rows);
+        Arrays.fill(mostRows, 0, keyCount, 0);
+        Arrays.fill(secondMostRows, 0, keyCount, 0);
+        for (CandidateRows[] end : candidates) {
+            countRows(end, keyCount);
+            for (int key = 0; key < keyCount; key++) {
+                secondMostRows[key] = Math.max(secondMostRows[key], Math.min(mostRows[key], rowsByKey[key]));
+                mostRows[key] = Math.max(mostRows[key], rowsByKey[key]);
             }
-            matchingPairs += most * second * pairsFactor;
+        }
+        for (int key = 0; key < keyCount; key++) {
+            matchingPairs += (long) mostRows[key] * secondMostRows[key] * pairsFactor;
         }
         for (int end = 0; end < results.length; end++) {
             for (int index = 0; results[end] != null && index < results[end].length; index++) {
@@ -169,11 +171,12 @@ final class ShardRevision {
         }
     }
 
-    private static int rowsAt(CandidateRows[] end, int key) {
-        int count = 0;
+    private void countRows(CandidateRows[] end, int keyCount) {
+        Arrays.fill(rowsByKey, 0, keyCount, 0);
         for (CandidateRows rows : end) {
-            count += rows.ends[key] - (key == 0 ? 0 : rows.ends[key - 1]);
+            for (int key = 0, first = 0; key < keyCount; first = rows.ends[key++]) {
+                rowsByKey[key] += rows.ends[key] - first;
+            }
         }
-        return count;
     }
 }

@@ -4,20 +4,19 @@ import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
 import hypercube.core.layout.ShardAssignment;
 import hypercube.core.layout.TwinIndex;
-import hypercube.core.tile.RowSets;
-import java.util.ArrayList;
+import hypercube.core.reduce.TwinInbox.Section;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Carries an atom's live rows from the shards of one copy to their twins in another.
  *
- * <p>A shard sends each member one message, which has a section for each of that member's shards: the slots of the live
- * rows, and then their cycle masks if they have any. A message without any row is left out.
+ * <p>A shard sends a member one message, which has a section for each of that member's shards that it names rows of: its
+ * length and place, the slots of the live rows, and then their cycle masks if they have any. A length of 0 ends the message.
+ * Nothing is written or visited for a pair of shards without a live row, since a large layout has millions of pairs.
  */
 final class TwinMessages {
-    /** A message's header, a section's length and count, and the last word of its bitmap. */
+    /** A message's header, a section's length, place and count, and the last word of its bitmap. */
     private static final int MOST_FRAMING_BYTES = 32;
 
     private TwinMessages() {}
@@ -27,99 +26,115 @@ final class TwinMessages {
      * section for each pair of shards. A list of gaps is chosen only where it is no longer than the bitmap.
      */
     static long mostBytes(long tableRows, int shards) {
-        return tableRows / Byte.SIZE + tableRows * Long.BYTES + (long) shards * shards * MOST_FRAMING_BYTES;
+        return tableRows / Byte.SIZE + tableRows * MaskCodec.MOST_BYTES + (long) shards * shards * MOST_FRAMING_BYTES;
     }
 
-    /** @param transfer tells the messages of one pass apart */
-    static void send(
-            int transfer,
-            int shard,
-            LiveRows live,
-            TwinIndex twins,
-            ShardAssignment assignment,
-            ObjIntConsumer<byte[]> toMember) {
+    /**
+     * Returns the bytes of its messages.
+     *
+     * @param transfer tells the messages of one pass apart
+     */
+    static long send(
+            int transfer, int shard, LiveRows live, TwinIndex twins, ShardAssignment assignment, TwinOutbox outbox) {
         if (live.count == 0) {
-            return;
+            return 0;
         }
-        long[] slots = RowSets.none(twins.slots());
-        for (int at = 0; at < live.bits.length; at++) {
-            for (long word = live.bits[at]; word != 0; word &= word - 1) {
-                RowSets.add(slots, twins.slot(at * Long.SIZE + Long.numberOfTrailingZeros(word)));
-            }
-        }
-        int[] ranks = live.masks == null ? null : RowSets.ranks(slots);
-        long[] masks = live.masks == null ? null : masksBySlot(live, twins, slots, ranks);
-
+        int[] slots = live.rows();
+        twins.toSlots(slots);
+        var bySlot = LiveRows.of(twins.slots(), slots, live.masks, live.count);
         var message = new ByteWriter();
         var section = new ByteWriter();
-        for (int member = 0; member < assignment.members(); member++) {
-            message.clear().number(transfer).number(shard).number(masks == null ? 0 : 1);
-            boolean hasRows = false;
-            for (int place = 0; place < assignment.count(member); place++) {
-                int fromWord = twins.firstSlot(assignment.shard(member, place)) / Long.SIZE;
-                int toWord = twins.firstSlot(assignment.shard(member, place) + 1) / Long.SIZE;
-                int count = RowSetCodec.write(slots, fromWord, toWord, section.clear());
-                for (int i = 0; masks != null && i < count; i++) {
-                    section.word(masks[ranks[fromWord] + i]);
+        long bytes = 0;
+        int[] targets = targetsByOwner(bySlot, twins, assignment);
+        for (int at = 0; at < targets.length; ) {
+            int member = assignment.owner(targets[at]);
+            message.clear().number(transfer << 1 | (live.masks == null ? 0 : 1)).number(shard);
+            for (; at < targets.length && assignment.owner(targets[at]) == member; at++) {
+                int from = twins.firstSlot(targets[at]);
+                int to = twins.firstSlot(targets[at] + 1);
+                int before = live.masks == null ? 0 : bySlot.rank(from);
+                int count = bySlot.write(from / Long.SIZE, to / Long.SIZE, section.clear());
+                if (live.masks != null) {
+                    MaskCodec.write(bySlot.masks, before, count, section);
                 }
-                message.number(section.length()).append(section);
-                hasRows |= count > 0;
+                message.number(section.length())
+                        .number(assignment.place(targets[at]))
+                        .append(section);
             }
-            if (hasRows) {
-                toMember.accept(message.toArray(), member);
-            }
+            outbox.add(member, message.number(0));
+            bytes += message.length();
         }
+        return bytes;
     }
 
-    /** What all the messages of a pass say about the shard at this place. */
-    static LiveRows receive(int transfer, int place, int shardRows, TwinIndex twins, List<byte[]> messages) {
-        record Masked(int[] rows, ByteReader masks) {}
-        long[] bits = RowSets.none(shardRows);
-        List<Masked> masked = new ArrayList<>();
-        for (byte[] message : messages) {
-            var in = new ByteReader(message);
-            if (in.smallNumber() != transfer) {
-                continue;
-            }
-            int firstSlot = twins.firstSlot(in.smallNumber());
-            boolean hasMasks = in.number() != 0;
-            for (int earlier = 0; earlier < place; earlier++) {
-                in.skip(in.smallNumber());
-            }
-            if (in.number() > 0) {
-                int[] rows = RowSetCodec.read(in);
-                for (int i = 0; i < rows.length; i++) {
-                    rows[i] = twins.row(firstSlot + rows[i]);
-                    RowSets.add(bits, rows[i]);
-                }
-                if (hasMasks) {
-                    masked.add(new Masked(rows, in));
-                }
+    /**
+     * The rows of a shard that one transfer names.
+     *
+     * @param sections all that a pass has brought this shard
+     * @param known the rows that were live here before, which alone stay so, or null
+     */
+    static LiveRows receive(int transfer, int shardRows, TwinIndex twins, List<Section> sections, LiveRows known) {
+        int count = 0;
+        boolean hasMasks = known != null && known.masks != null;
+        for (Section section : sections) {
+            if (section.transfer() == transfer) {
+                count += RowSetCodec.count(readerOf(section).number());
+                hasMasks |= section.hasMasks();
             }
         }
-        if (masked.isEmpty()) {
-            return new LiveRows(bits, null);
-        }
-        int[] ranks = RowSets.ranks(bits);
-        long[] masks = new long[ranks[bits.length]];
-        // Rows from a shard that has no masks keep all their bits.
-        Arrays.fill(masks, -1);
-        for (Masked some : masked) {
-            for (int row : some.rows()) {
-                masks[RowSets.rank(bits, ranks, row)] = some.masks().word();
+        int[] rows = new int[count];
+        long[] masks = hasMasks ? new long[count] : null;
+        int filled = 0;
+        for (Section section : sections) {
+            if (section.transfer() == transfer) {
+                filled = read(section, twins, rows, masks, filled);
             }
         }
-        return new LiveRows(bits, masks);
+        twins.toRows(rows);
+        return known == null ? LiveRows.of(shardRows, rows, masks, count) : known.intersect(rows, masks);
     }
 
-    private static long[] masksBySlot(LiveRows live, TwinIndex twins, long[] slots, int[] ranks) {
-        long[] masks = new long[live.count];
-        for (int at = 0, index = 0; at < live.bits.length; at++) {
-            for (long word = live.bits[at]; word != 0; word &= word - 1) {
-                int slot = twins.slot(at * Long.SIZE + Long.numberOfTrailingZeros(word));
-                masks[RowSets.rank(slots, ranks, slot)] = live.masks[index++];
+    /** The shards that hold the twin of a live row, with each member's together. */
+    private static int[] targetsByOwner(LiveRows bySlot, TwinIndex twins, ShardAssignment assignment) {
+        int[] targets = new int[Math.min(bySlot.count, assignment.shards())];
+        int[] starts = new int[assignment.members() + 1];
+        int count = 0;
+        int end = twins.slots();
+        for (int slot, shard = 0; (slot = bySlot.next(twins.firstSlot(shard), end)) < end; shard++) {
+            while (twins.firstSlot(shard + 1) <= slot) {
+                shard++;
             }
+            targets[count++] = shard;
+            starts[assignment.owner(shard) + 1]++;
         }
-        return masks;
+        for (int member = 1; member < starts.length; member++) {
+            starts[member] += starts[member - 1];
+        }
+        int[] sorted = new int[count];
+        for (int at = 0; at < count; at++) {
+            sorted[starts[assignment.owner(targets[at])]++] = targets[at];
+        }
+        return sorted;
+    }
+
+    /** Puts a section's slots and masks into the arrays from {@code from} on, and returns where they end. */
+    private static int read(Section section, TwinIndex twins, int[] slots, long[] masks, int from) {
+        ByteReader in = readerOf(section);
+        long header = in.number();
+        int to = from + RowSetCodec.count(header);
+        RowSetCodec.read(header, in, twins.firstSlot(section.shard()), slots, from);
+        if (section.hasMasks()) {
+            MaskCodec.read(in, masks, from, to - from);
+        } else if (masks != null) {
+            // Rows from a shard that has no masks keep all their bits.
+            Arrays.fill(masks, from, to, -1);
+        }
+        return to;
+    }
+
+    private static ByteReader readerOf(Section section) {
+        var in = new ByteReader(section.part());
+        in.skip(section.offset());
+        return in;
     }
 }

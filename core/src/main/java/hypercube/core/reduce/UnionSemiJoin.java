@@ -1,11 +1,14 @@
 package hypercube.core.reduce;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A semi-join between two ends of a link, each of which has one or more alternatives. It works on a batch of keys. */
 final class UnionSemiJoin {
     private final CandidateRows[] targets;
     private final CandidateRows[] sources;
+    private final List<CandidateRows> bothSides;
 
     /** By the target's alternative, and then the source's. */
     private final BandSemiJoin[][] joins;
@@ -16,18 +19,16 @@ final class UnionSemiJoin {
     /** How many rows the source had when that was done for this one in the present batch, or -1. */
     private int sourceRowsWhenDone = -1;
 
-    /** The rows whose pairs could be listed, less the others. One busy key must not put an end to the listing. */
-    private long decidedRowsAhead = 1 << 16;
-
     UnionSemiJoin(CandidateRows[] targets, CandidateRows[] sources, BandSemiJoin[][] joins) {
         this.targets = targets;
         this.sources = sources;
+        this.bothSides = Stream.concat(Stream.of(targets), Stream.of(sources)).toList();
         this.joins = joins;
     }
 
     /**
-     * Most of the cost of bounds lies in reading their measures. So where pairs are few, it is cheaper to read them once
-     * and list the pairs, than to search from each side in turn.
+     * Most of the cost of bounds lies in reading their measures. So it is cheaper to read them once and mark
+     * both rows of each pair, than to search from each side in turn.
      *
      * @param later has the same ends the other way round, and runs after this one
      */
@@ -38,7 +39,8 @@ final class UnionSemiJoin {
     void apply(int keyCount) {
         boolean isDone = rows(sources) == sourceRowsWhenDone;
         sourceRowsWhenDone = -1;
-        if (reverse != null && decidedRowsAhead >= 0 && applyBoth(keyCount)) {
+        if (reverse != null) {
+            applyBoth(keyCount);
             reverse.sourceRowsWhenDone = rows(targets);
         } else if (!isDone) {
             search(keyCount);
@@ -60,23 +62,19 @@ final class UnionSemiJoin {
         }
     }
 
-    /** Returns false if some key had too many pairs, and so is left to the searches. */
-    private boolean applyBoth(int keyCount) {
-        Arrays.stream(targets).forEach(CandidateRows::clearMarks);
-        Arrays.stream(sources).forEach(CandidateRows::clearMarks);
-        long undecidedRows = 0;
+    private void applyBoth(int keyCount) {
+        bothSides.forEach(CandidateRows::clearMarks);
         for (int target = 0; target < targets.length; target++) {
             for (int source = 0; source < sources.length; source++) {
                 // The side that looks for its partners has most of the work.
-                undecidedRows += targets[target].count <= sources[source].count
-                        ? joins[target][source].markPairs(targets[target], sources[source], keyCount)
-                        : reverse.joins[source][target].markPairs(sources[source], targets[target], keyCount);
+                if (targets[target].count <= sources[source].count) {
+                    joins[target][source].markPairs(targets[target], sources[source], keyCount);
+                } else {
+                    reverse.joins[source][target].markPairs(sources[source], targets[target], keyCount);
+                }
             }
         }
-        decidedRowsAhead += rows(targets) + rows(sources) - 2 * undecidedRows;
-        Arrays.stream(targets).forEach(rows -> rows.retainMarked(keyCount));
-        Arrays.stream(sources).forEach(rows -> rows.retainMarked(keyCount));
-        return undecidedRows == 0;
+        bothSides.forEach(rows -> rows.retainMarked(keyCount));
     }
 
     private boolean hasOnlyBounds() {

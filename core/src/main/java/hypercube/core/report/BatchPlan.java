@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 
 /**
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
  * @param whyNoLayout present if the layout is not
  * @param covers for each covering query, the names of the queries that start from it
  * @param equalQueries each group's names. Its first query is run, and the others copy the result
+ * @param runaways by name, about how many tuples the queries may make that would then outlast all the others
  * @param seconds a rough forecast, if the joins are the engine's
  */
 public record BatchPlan(
@@ -22,6 +24,7 @@ public record BatchPlan(
         List<List<String>> covers,
         List<List<String>> equalQueries,
         List<Query> queries,
+        SortedMap<String, Double> runaways,
         int cores,
         OptionalDouble seconds) {
 
@@ -107,6 +110,7 @@ public record BatchPlan(
         fields.put("covers", covers);
         fields.put("equal_queries", equalQueries);
         fields.put("queries", queries.stream().map(Query::fields).toList());
+        fields.put("runaways", runaways);
         fields.put("cores", cores);
         fields.put("forecast_seconds", seconds.isPresent() ? seconds.getAsDouble() : null);
         return fields;
@@ -118,6 +122,11 @@ public record BatchPlan(
         paragraphs.add(groups("Covering queries, each with the queries that start from it", covers));
         paragraphs.add(groups("Equal queries, of which only the first runs", equalQueries));
         paragraphs.add(queries.stream().map(Query::text).collect(Collectors.joining("", "Queries:\n", "")));
+        runaways.forEach(
+                (name, tuples) -> paragraphs.add(("Warning: %s may run away. Nothing bounds its join at the most "
+                                + "frequent keys, which make about %.0e tuples. The forecast leaves that out. Add a condition, "
+                                + "or give --timeout.\n")
+                        .formatted(name, tuples)));
         paragraphs.add(
                 seconds.isPresent()
                         ? "Rough forecast: %,.0f s on %,d cores.\n".formatted(Math.ceil(seconds.getAsDouble()), cores)

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
@@ -15,19 +15,31 @@ import java.util.function.ToLongFunction;
  * @param fallbacks each join that is left to Spark, and why
  * @param scans none unless the query has been reduced
  * @param bound for the whole query, unless these blocks are all that will move rows for its joins
- * @param rowsAfterJoins a bound on the rows that feed no join, such as those of a last grouping or sort
+ * @param afterJoins the rows that feed no join, such as those of a last grouping or sort
  */
 public record QueryEstimate(
         List<JoinEstimate> blocks,
         List<String> fallbacks,
         List<ScanEstimate> scans,
-        OptionalLong bound,
-        long rowsAfterJoins) {
+        Optional<Bound> bound,
+        Bound afterJoins) {
+
+    /** @param forecast the likely figure, which promises nothing */
+    public record Bound(long rows, long forecast) {
+        public static final Bound ZERO = new Bound(0, 0);
+
+        /** Either figure may be infinite. */
+        public static Bound of(double rows, double forecast) {
+            return new Bound(capped(rows), capped(Math.min(rows, forecast)));
+        }
+    }
     /** No query could move this many rows, and the figures of thousands of queries can still be added up. */
     private static final long MOST_ROWS = 1_000_000_000_000_000L;
 
+    private static final int TELLING_RATIO = 10;
+
     public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans) {
-        this(blocks, fallbacks, scans, OptionalLong.empty(), 0);
+        this(blocks, fallbacks, scans, Optional.empty(), Bound.ZERO);
     }
 
     /** A bound as it is told. It may be infinite. */
@@ -37,7 +49,16 @@ public record QueryEstimate(
 
     /** The query's one figure, which does not change once it has been told. */
     public long rows() {
-        return bound.orElse(blockRows());
+        return bound.map(Bound::rows).orElse(blockRows());
+    }
+
+    public long forecastRows() {
+        return bound.map(Bound::forecast).orElse(blockRows());
+    }
+
+    /** A bound. */
+    public long rowsAfterJoins() {
+        return afterJoins.rows();
     }
 
     public boolean isBound() {
@@ -56,7 +77,8 @@ public record QueryEstimate(
         fields.put("shares", largest.map(JoinEstimate::shares).orElse(Map.of()));
         fields.put("estimated_rows", rows());
         fields.put("is_bound", isBound());
-        fields.put("most_rows_after_joins", rowsAfterJoins);
+        fields.put("forecast_rows", forecastRows());
+        fields.put("most_rows_after_joins", rowsAfterJoins());
         fields.put("estimated_worker_rows_max", sum(JoinEstimate::workerRowsMax));
         fields.put("textbook_rows", sum(JoinEstimate::textbookRows));
         fields.put("survey_bytes", sum(JoinEstimate::surveyBytes));
@@ -80,17 +102,19 @@ public record QueryEstimate(
         }
         if (isBound()) {
             paragraphs.add(("Estimate in all: at most %,d rows shuffled\n"
-                            + "  - This is an upper bound, since a join reads rows that must be computed first, or is left to Spark.\n")
-                    .formatted(rows()));
+                                    + "  - This is an upper bound, since a join reads rows that must be computed first, or is left to Spark.\n")
+                            .formatted(rows())
+                    + (2 * forecastRows() < rows() ? "  - About %,d are likely.\n".formatted(forecastRows()) : ""));
         } else if (blocks.size() > 1) {
             paragraphs.add(
                     "Estimate in all: %,d rows shuffled, by %d blocks of joins\n".formatted(rows(), blocks.size()));
         }
         blocks.forEach(block -> paragraphs.add(block.text()));
-        // A smaller figure is within the slack of the joins' own.
-        if (2 * rowsAfterJoins > rows()) {
+        // A smaller figure is within the slack of the joins' own, and one far above its forecast tells a reader
+        // nothing.
+        if (2 * rowsAfterJoins() > rows() && rowsAfterJoins() <= TELLING_RATIO * afterJoins.forecast()) {
             paragraphs.add("After the joins: at most %,d more rows move to be grouped, sorted or gathered\n"
-                    .formatted(rowsAfterJoins));
+                    .formatted(rowsAfterJoins()));
         }
         fallbacks.forEach(join -> paragraphs.add("Left to Spark: " + join + "\n"));
         return paragraphs.isEmpty() ? "The query has no join.\n" : String.join("\n", paragraphs);

@@ -16,7 +16,8 @@ public record QueryReport(
         long otherRows,
         long layoutRows,
         long networkBytes,
-        ReductionReport reduction) {
+        ReductionReport reduction,
+        OperatorReport operators) {
     public long shuffledRows() {
         return blocks.stream().mapToLong(JoinReport::rows).sum();
     }
@@ -38,6 +39,7 @@ public record QueryReport(
                         .mapToDouble(block -> (double) block.rows() / block.workers())
                         .sum());
         fields.put("other_rows", otherRows);
+        operators.addTo(fields);
         fields.put(
                 "shuffle_rounds",
                 blocks.stream().mapToInt(JoinReport::round).max().orElse(0));

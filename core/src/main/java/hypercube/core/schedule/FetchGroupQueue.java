@@ -70,6 +70,10 @@ final class FetchGroupQueue {
         return all.get(id);
     }
 
+    boolean outgrowsMemory() {
+        return plan.outOfCoreSlices() > 0;
+    }
+
     long[] cellRows() {
         return cellRows;
     }

@@ -95,8 +95,9 @@ public final class JoinStageScheduler {
                         groups.owedRows(),
                         ExposureLimit.unavoidableExposure(groups, executors, partitions.size()),
                         options.breakableShare(),
-                        options.hasFullReserve())
-                : new ShuffleAccounting(groups.owedRows(), 0, 0, false);
+                        options.hasFullReserve(),
+                        options.rereadRows())
+                : new ShuffleAccounting(groups.owedRows(), 0, 0, false, 0);
         this.budget = new RetryBudget(accounting, groups, partitions, membership);
         this.speculation = new SpeculationPolicy(cluster, budget);
         this.events = new JoinEventLog(cluster);

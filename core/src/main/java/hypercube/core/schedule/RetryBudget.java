@@ -19,6 +19,12 @@ record RetryBudget(
     private static final int SHARING_COPIES = 3;
 
     /**
+     * A helper keeps what it fetches on its disk until the query ends. Of cells that outgrow memory, it may hold only this
+     * many times what was planned for an executor.
+     */
+    private static final int MOST_LARGE_SHARES = 2;
+
+    /**
      * The rows that may be fetched beyond those which the waiting groups need. What a full reserve adds is left out, so
      * that it is spent only where the join would otherwise fail.
      */
@@ -56,9 +62,28 @@ record RetryBudget(
      * of the helper with what it is about to fetch.
      */
     long forHelpFrom(String executor) {
-        return Math.min(
+        long covered = Math.min(
                 rows() - costOfLosing(accounting.largestExposure()),
                 (rows() - costOfLosing(accounting.exposure(executor))) / 2);
+        return groups.outgrowsMemory()
+                ? Math.min(covered, MOST_LARGE_SHARES * accounting.plannedShare() - accounting.exposure(executor))
+                : covered;
+    }
+
+    /**
+     * Whether the executor may fetch a second copy of a group that one other holds. Neither holder's loss then costs those
+     * rows, since the other keeps them, so this is affordable for a group that is too large for {@link #forHelpFrom}.
+     */
+    boolean affordsSecondCopy(String executor, FetchGroup group) {
+        if (membership.distrusts(executor) || group.holders.size() != 1 || group.holders.contains(executor)) {
+            return false;
+        }
+        long exposure = accounting.exposed().stream()
+                .mapToLong(other -> accounting.exposure(other) - (group.holders.contains(other) ? group.rows() : 0))
+                .max()
+                .orElse(0);
+        long arriving = groups.owedRows() + partitions.arrivingRows() + group.rows();
+        return accounting.costOfLosing(exposure, arriving) <= afterOrphans() - group.rows();
     }
 
     /** Whether the executor could be lost without exhausting the budget, after it has fetched the group. */

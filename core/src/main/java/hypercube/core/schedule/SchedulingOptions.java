@@ -8,6 +8,7 @@ package hypercube.core.schedule;
  * @param breakableShare how much of a group comes from one executor, if that takes long enough for its loss to break
  *     the fetch off. What had come is then fetched again
  * @param hasFullReserve whether the estimate must pay for fetching every row twice, however well the cells are spread
+ * @param rereadRows the input rows that cross the network if one executor's splits must be mapped again
  */
 public record SchedulingOptions(
-        int slicesPerCell, int slots, int machines, double breakableShare, boolean hasFullReserve) {}
+        int slicesPerCell, int slots, int machines, double breakableShare, boolean hasFullReserve, long rereadRows) {}

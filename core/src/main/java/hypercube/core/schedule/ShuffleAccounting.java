@@ -14,8 +14,10 @@ final class ShuffleAccounting {
     private static final double PROMISE = 1.5;
 
     private final long plannedRows;
+    private final long plannedShare;
     private final double breakableShare;
     private final long estimate;
+    private final long rereadReserve;
     private final long leastEstimate;
     private final Map<String, Long> byExecutor = new HashMap<>();
     private long limit;
@@ -25,19 +27,33 @@ final class ShuffleAccounting {
     /**
      * The estimate is the planned rows, unless losing one executor may cost over half of them. Then it includes a
      * reserve, so that the promise also covers that loss. A full reserve covers fetching every row twice.
+     *
+     * @param rereadRows are fetched by mappers without a grant, so they raise the estimate and not the limit
      */
-    ShuffleAccounting(long plannedRows, long unavoidableExposure, double breakableShare, boolean hasFullReserve) {
+    ShuffleAccounting(
+            long plannedRows,
+            long unavoidableExposure,
+            double breakableShare,
+            boolean hasFullReserve,
+            long rereadRows) {
         this.plannedRows = plannedRows;
+        this.plannedShare = unavoidableExposure;
         this.breakableShare = breakableShare;
         long withLoss = plannedRows + costOfLosing(unavoidableExposure, plannedRows);
         this.leastEstimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
-        this.estimate =
-                hasFullReserve ? Math.max(leastEstimate, (long) Math.ceil(2 * plannedRows / PROMISE)) : leastEstimate;
+        long withFullReserve = Math.max(leastEstimate, (long) Math.ceil(2 * plannedRows / PROMISE));
+        this.estimate = hasFullReserve ? withFullReserve : leastEstimate;
+        this.rereadReserve = Math.min((long) Math.ceil(rereadRows / PROMISE), withFullReserve - estimate);
         this.limit = (long) (PROMISE * estimate);
     }
 
+    /** The most rows that the plan gives one executor. */
+    long plannedShare() {
+        return plannedShare;
+    }
+
     long estimate() {
-        return estimate;
+        return estimate + rereadReserve;
     }
 
     /** The estimate without what a full reserve has added. */

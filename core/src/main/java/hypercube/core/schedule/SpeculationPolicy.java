@@ -10,6 +10,7 @@ import java.util.Optional;
 final class SpeculationPolicy {
     private static final long WORTH_HELPING_MILLIS = 2_000;
     private static final long URGENT_MILLIS = 10_000;
+    private static final long STRANDED_MILLIS = 600_000;
     private static final double MOSTLY_DONE = 0.6;
 
     private final JoinStageScheduler.ClusterView cluster;
@@ -107,7 +108,9 @@ final class SpeculationPolicy {
         long affordable = budget.forHelpFrom(executor);
         long spare = budget.spare();
         return budget.groups().attended().stream()
-                .filter(group -> group.rows() <= affordable && (group.rows() <= spare || isUrgent(group)))
+                .filter(group -> group.rows() <= affordable
+                        ? group.rows() <= spare || isUrgent(group)
+                        : isStranded(group) && budget.affordsSecondCopy(executor, group))
                 .filter(group -> millisLeft(group) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft))
                 .filter(group -> group.rows() <= budget.afterOrphans());
@@ -125,6 +128,13 @@ final class SpeculationPolicy {
                                 && progress() > MOSTLY_DONE
                                 && longestGroupMillis > 0
                                 && millisLeft(group) > 2 * longestGroupMillis);
+    }
+
+    /** Whether a group with most of the round's rows is worth all that is kept for a loss. */
+    private boolean isStranded(FetchGroup group) {
+        return cluster.isSlow(group.first.executor())
+                ? millisLeft(group) > URGENT_MILLIS
+                : millisLeft(group) > STRANDED_MILLIS && !cluster.hasRunConcurrently();
     }
 
     private long millisLeft(FetchGroup group) {

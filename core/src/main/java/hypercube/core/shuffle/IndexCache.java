@@ -60,6 +60,9 @@ final class IndexCache {
     private static final long WAIT_MILLIS = 50;
     private static final int MAX_WAITS = 4000;
 
+    /** Joining this much of the indexes out of core would take about as long as one wait. */
+    private static final long BYTES_PER_WAIT = 256 << 10;
+
     private final MemoryBudget memory;
     /** An index by its schema, and a heap by its rows. */
     private final Map<Object, Entry> entries = new HashMap<>();
@@ -98,9 +101,10 @@ final class IndexCache {
      * for waiting on other cells. Each has its own for waiting on this cell's other slices, which happens at every region.
      *
      * @param waits how often this thread has waited for its present lease
+     * @param wantedBytes of that lease. A large one is worth a longer wait
      */
-    synchronized boolean awaitRoom(int waits) throws InterruptedException {
-        if ((entries.isEmpty() ? waitsForOtherCells++ : waits) >= MAX_WAITS) {
+    synchronized boolean awaitRoom(int waits, long wantedBytes) throws InterruptedException {
+        if ((entries.isEmpty() ? waitsForOtherCells++ : waits) >= MAX_WAITS + wantedBytes / BYTES_PER_WAIT) {
             return false;
         }
         wait(WAIT_MILLIS);

@@ -129,7 +129,7 @@ public final class SliceRunner implements AutoCloseable {
             if (!madeRoom
                     && !(slice.sharesIndexes()
                             && buffer.packedBytes() <= spare
-                            && buffer.indexes().awaitRoom(waits))) {
+                            && buffer.indexes().awaitRoom(waits, wanted))) {
                 return null;
             }
             join.yieldToOthers();

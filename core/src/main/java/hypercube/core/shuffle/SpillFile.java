@@ -1,5 +1,7 @@
 package hypercube.core.shuffle;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.core.tile.CorruptBlockException;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
@@ -65,7 +67,8 @@ public final class SpillFile implements AutoCloseable {
             TileBlockHeader.read(bytes, 0);
         } catch (IOException failure) {
             damaged = true;
-            throw failed("read", failure);
+            throw new CodedException(
+                    ErrorCode.WORKERS_LOST, failed("read", failure).getMessage(), failure);
         } catch (CorruptBlockException failure) {
             damaged = true;
             throw failure;

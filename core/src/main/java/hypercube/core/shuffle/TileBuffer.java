@@ -45,6 +45,8 @@ public final class TileBuffer implements AutoCloseable {
     private final IndexCache indexes;
     private SpillFile spillFile;
     private long packedBytes;
+    /** Readers know a block by its place in a list, so no blocks are joined once a list has been given out. */
+    private boolean isRead;
 
     public TileBuffer(
             FetchManifest manifest, List<TileSchema> schema, MemoryBudget memory, Supplier<Path> scratchFile) {
@@ -104,7 +106,7 @@ public final class TileBuffer implements AutoCloseable {
      * their rows are worth, and accounts for those that are left. The rows are the same afterwards, even if it fails.
      */
     public synchronized void consolidate() {
-        for (int i = 0; spillFile != null && i < manifest.tiles().length; i++) {
+        for (int i = 0; spillFile != null && !isRead && i < manifest.tiles().length; i++) {
             List<TileBlock> blocks = tiles.getOrDefault(manifest.tiles()[i], List.of());
             List<TileBlock> small = blocks.stream().filter(TileBuffer::isSmall).toList();
             for (int from = 0; from + BLOCKS_JOINED <= small.size(); from += BLOCKS_JOINED) {
@@ -191,6 +193,7 @@ public final class TileBuffer implements AutoCloseable {
     }
 
     synchronized List<TileBlock> blocks(GridRegion region, int atom) {
+        isRead = true;
         return region.tiles(atom)
                 .boxed()
                 .flatMap(tile -> tiles.getOrDefault(tile, List.of()).stream())
@@ -248,6 +251,10 @@ public final class TileBuffer implements AutoCloseable {
     }
 
     private static boolean isSmall(TileBlock block) {
-        return block.header().length() < SMALL_BYTES && block.header().rows() < SMALL_ROWS;
+        return isSmall(block.header().rows(), block.header().length());
+    }
+
+    static boolean isSmall(int rows, int bytes) {
+        return bytes < SMALL_BYTES && rows < SMALL_ROWS;
     }
 }

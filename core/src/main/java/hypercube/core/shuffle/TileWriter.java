@@ -5,6 +5,7 @@ import hypercube.core.route.RowRouter;
 import hypercube.core.route.TileRouting;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockWriter;
 import hypercube.core.tile.WordHash;
 import java.nio.file.Path;
@@ -19,12 +20,18 @@ import java.util.function.Supplier;
 public final class TileWriter {
     private static final int MAX_ROUTED_ROWS = 1 << 19;
 
+    /** A mapper that has written less has too few blocks for their size to matter. */
+    private static final int WORTH_MERGING_BYTES = 4 << 20;
+
+    private static final int MERGED_ROWS = 4096;
+    private static final int MERGED_BYTES = 64 << 10;
+
     /** Stores a segment: blocks in the order of their tiles, with the bytes that each tile has. */
     public interface Segments {
         void write(long[] tileBytes, List<byte[]> blocks);
     }
 
-    private record Packed(int tile, byte[] bytes) {}
+    private record Packed(int tile, RoutingGroup group, int rows, byte[] bytes) {}
 
     private final TileRouting routing;
     private final int blockRows;
@@ -158,9 +165,8 @@ public final class TileWriter {
         totals.rows().values()[tile] += end - start;
         splitRows += end - start;
         totals.weights().values()[tile] += weight;
-        totals.bytes().values()[tile] += block.length;
         digest += WordHash.route(tile) * weight;
-        packed.add(new Packed(tile, block));
+        packed.add(new Packed(tile, group, end - start, block));
         packedBytes += block.length;
         bytes += block.length;
         if (packedBytes >= segmentBytes) {
@@ -174,9 +180,47 @@ public final class TileWriter {
         }
         packed.sort(Comparator.comparingInt(Packed::tile));
         long[] tileBytes = new long[routing.tiles()];
-        packed.forEach(block -> tileBytes[block.tile] += block.bytes.length);
-        segments.write(tileBytes, packed.stream().map(Packed::bytes).toList());
+        List<Packed> written = bytes < WORTH_MERGING_BYTES ? packed : merged();
+        for (Packed block : written) {
+            tileBytes[block.tile] += block.bytes.length;
+            totals.bytes().values()[block.tile] += block.bytes.length;
+        }
+        segments.write(tileBytes, written.stream().map(Packed::bytes).toList());
         packed.clear();
         packedBytes = 0;
+    }
+
+    /**
+     * A chunk that is spread over hundreds of tiles gives each a block of a few rows. They are merged here, once, because
+     * several cells will each read them several times.
+     */
+    private List<Packed> merged() {
+        List<Packed> merged = new ArrayList<>();
+        for (int from = 0, to; from < packed.size(); from = to) {
+            to = Math.max(from + 1, endOfSmallBlocks(from));
+            merged.add(to == from + 1 ? packed.get(from) : merge(packed.subList(from, to)));
+        }
+        return merged;
+    }
+
+    private int endOfSmallBlocks(int from) {
+        int to = from;
+        for (int size = 0, length = 0; to < packed.size() && size < MERGED_ROWS && length < MERGED_BYTES; to++) {
+            Packed next = packed.get(to);
+            if (next.tile != packed.get(from).tile || !TileBuffer.isSmall(next.rows, next.bytes.length)) {
+                break;
+            }
+            size += next.rows;
+            length += next.bytes.length;
+        }
+        return to;
+    }
+
+    private static Packed merge(List<Packed> small) {
+        Packed first = small.get(0);
+        byte[] block = new TileSchema(first.group.atoms(), first.group.columns(), 0)
+                .repack(small.stream().map(one -> TileBlock.of(one.bytes, 0)).toList());
+        return new Packed(
+                first.tile, first.group, small.stream().mapToInt(Packed::rows).sum(), block);
     }
 }

@@ -26,6 +26,7 @@ public final class AtomSketch implements Serializable {
     private static final long serialVersionUID = 1;
     private static final int SPOTTING_ROWS = 256;
     private static final int MEASURED_ROWS = 256;
+    private static final int LEAST_SPLIT_ENTRIES = 16;
 
     /** Renders a key for people. */
     public interface KeyFormatter {
@@ -58,7 +59,7 @@ public final class AtomSketch implements Serializable {
 
     /** Begins one of the source's {@code splits}; hand its chunks to the result, and then close that. */
     public SplitSketcher split(JoinQuery query, int split, int splits, KeyFormatter names) {
-        return new SplitSketcher(query, split, Math.max(16, request.sampleSize() / splits + 1), names);
+        return new SplitSketcher(query, split, Math.max(LEAST_SPLIT_ENTRIES, request.sampleSize() / splits + 1), names);
     }
 
     public final class SplitSketcher {
@@ -169,6 +170,24 @@ public final class AtomSketch implements Serializable {
         other.extents.forEach((column, extent) -> extents.merge(column, extent, ColumnExtent::union));
         outOfRangeColumns.addAll(other.outOfRangeColumns);
         return this;
+    }
+
+    /**
+     * Makes a sketch of many splits small enough that the driver can read one from each of hundreds of executors. The whole
+     * then depends on which splits were condensed together.
+     *
+     * @param splits those of the whole source, which must have about equally many rows
+     */
+    public void condense(int splits) {
+        if ((long) LEAST_SPLIT_ENTRIES * splits <= 2L * request.sampleSize() || samples.size() < 2) {
+            return;
+        }
+        int entries = (int) Math.max(LEAST_SPLIT_ENTRIES, 2L * request.sampleSize() * samples.size() / splits);
+        RowSample pooled = RowSample.pool(sampled, samples.values(), entries);
+        int first = samples.keySet().iterator().next();
+        samples.clear();
+        samples.put(first, pooled);
+        histograms.values().forEach(KeyHistogram::keepHeaviestNames);
     }
 
     /** What the planner is told about each of the request's twins. */

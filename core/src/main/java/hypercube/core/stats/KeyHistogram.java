@@ -17,6 +17,7 @@ public final class KeyHistogram implements Serializable {
     private static final long serialVersionUID = 1;
     private static final int REGISTERS = 256;
     private static final int MAX_SIGHTINGS = 256;
+    private static final int HEAVIEST_NAMES = 8;
 
     private final VarIntCounters slots;
     /** HyperLogLog registers, fed from the hash that picks the slot. */
@@ -81,6 +82,20 @@ public final class KeyHistogram implements Serializable {
             long rare = least;
             sampledKeys.values().removeIf(sighting -> sighting.times <= rare);
         }
+    }
+
+    /** Forgets all names but those of a few keys in the fullest slots. */
+    void keepHeaviestNames() {
+        long[] rows = slots();
+        Comparator<Long> byWeight = Comparator.<Long>comparingLong(key -> rows[slot(key, rows.length)])
+                .thenComparingLong(key -> sampledKeys.get(key).times)
+                .thenComparing(Comparator.naturalOrder());
+        sampledKeys
+                .keySet()
+                .retainAll(sampledKeys.keySet().stream()
+                        .sorted(byWeight.reversed())
+                        .limit(HEAVIEST_NAMES)
+                        .toList());
     }
 
     void add(KeyHistogram other) {

@@ -25,6 +25,20 @@ public final class RowSets {
         bits[row >>> 6] |= 1L << row;
     }
 
+    /** Adds the rows {@code from..to}, if there are any. */
+    public static void addAll(long[] bits, int from, int to) {
+        if (from < to) {
+            int first = from >>> 6;
+            int last = to - 1 >>> 6;
+            long isLonger = first - last >> 31;
+            bits[first] |= -1L << from & (-1L >>> -to | isLonger);
+            bits[last] |= -1L >>> -to & isLonger;
+            for (int at = first + 1; at < last; at++) {
+                bits[at] = -1;
+            }
+        }
+    }
+
     /** The first row of the set from {@code from} on, or {@code to} if there is none before that. */
     public static int next(long[] bits, int from, int to) {
         if (from >= to) {
@@ -40,15 +54,36 @@ public final class RowSets {
         return Math.min(to, at * 64 + Long.numberOfTrailingZeros(word));
     }
 
-    /** Appends the set's rows between {@code from} and {@code to} to the first {@code count}, and returns the new count. */
+    /**
+     * Appends the set's rows between {@code from} and {@code to} to the first {@code count}, and returns the new count. It
+     * may overwrite a few places after those.
+     */
     public static int append(long[] bits, int from, int to, int[] rows, int count) {
-        for (int at = from >>> 6, last = to - 1 >> 6; at <= last; at++) {
-            long word = bits[at] & (at == from >>> 6 ? -1L << from : -1L) & (at == last ? -1L >>> -to : -1L);
-            for (; word != 0; word &= word - 1) {
-                rows[count++] = at * 64 + Long.numberOfTrailingZeros(word);
-            }
+        for (int first = from; first < to; first += Long.SIZE) {
+            int at = first >>> 6;
+            long word = bits[at] >>> first | bits[Math.min(at + 1, bits.length - 1)] << 1 << ~first;
+            count = append(word & -1L >>> Math.max(0, first - to + Long.SIZE), first, rows, count);
         }
         return count;
+    }
+
+    /** Writes four rows at a time, whether or not the word has them, since the end of an exact loop is mispredicted. */
+    private static int append(long word, int first, int[] rows, int count) {
+        int end = count + Long.bitCount(word);
+        if (end + 4 > rows.length) {
+            for (; word != 0; word &= word - 1) {
+                rows[count++] = first + Long.numberOfTrailingZeros(word);
+            }
+            return end;
+        }
+        do {
+            rows[count] = first + Long.numberOfTrailingZeros(word);
+            rows[count + 1] = first + Long.numberOfTrailingZeros(word &= word - 1);
+            rows[count + 2] = first + Long.numberOfTrailingZeros(word &= word - 1);
+            rows[count + 3] = first + Long.numberOfTrailingZeros(word &= word - 1);
+            count += 4;
+        } while ((word &= word - 1) != 0);
+        return end;
     }
 
     /** So many of the rows below {@code size}, or all of them if they are fewer. */

@@ -32,6 +32,23 @@ public final class WordColumnBuilder {
         size += count;
     }
 
+    /** The first {@code count} values. */
+    public void addAll(WordColumn values, int count) {
+        if (values.heap() == null && values.nulls() == null) {
+            addAll(values.words(), count);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            if (values.isNull(row)) {
+                addNull();
+            } else if (values.heap() == null) {
+                add(values.words()[row]);
+            } else {
+                add(values.heap(), values.offset(row), values.length(row));
+            }
+        }
+    }
+
     public void addNull() {
         add(0);
         if (nulls == null) {
@@ -47,7 +64,7 @@ public final class WordColumnBuilder {
         } else if (needed > heap.length) {
             heap = Arrays.copyOf(heap, Math.max(needed, (int) Math.min(MAX_HEAP_BYTES, 2L * heap.length)));
         }
-        System.arraycopy(bytes, offset, heap, heapBytes, length);
+        ShortStrings.copy(bytes, offset, heap, heapBytes, length);
         add(WordColumn.locate(heapBytes, length));
         heapBytes = needed;
     }

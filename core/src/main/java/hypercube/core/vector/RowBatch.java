@@ -36,6 +36,18 @@ public record RowBatch(int size, List<BatchColumn> columns) {
         return new RowBatch(count, taken);
     }
 
+    /** The rows from {@code from} up to {@code to}. No value is read. */
+    public RowBatch slice(int from, int to) {
+        if (to - from == size) {
+            return this;
+        }
+        int[] rows = new int[to - from];
+        for (int i = 0; i < rows.length; i++) {
+            rows[i] = from + i;
+        }
+        return take(rows, rows.length);
+    }
+
     /** These columns, and then those of another batch of the same size. */
     public RowBatch beside(RowBatch other) {
         var both = new ArrayList<>(columns);

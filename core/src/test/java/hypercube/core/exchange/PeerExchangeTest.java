@@ -48,6 +48,26 @@ class PeerExchangeTest {
     }
 
     @Test
+    void aLightStepPassesAHeavyOneOnTheSameLink() {
+        relayAmong(2);
+        var heavy = new Step(1, 0);
+        IntStream.range(0, 40).forEach(any -> network.members.get(0).exchange.postAtOnce(1, heavy, new byte[1 << 20]));
+        var deliveries = network.members.stream()
+                .map(member -> member.exchange.finish(heavy))
+                .toList();
+        var light = new RunningStep(2, ALL, 1);
+        while (light.deliveries.size() < 2
+                || !light.deliveries.values().stream().allMatch(CompletableFuture::isDone)) {
+            network.runFor(1);
+        }
+        light.check();
+        assertFalse(deliveries.get(1).isDone());
+
+        network.runFor(60_000);
+        assertEquals(40, deliveries.get(1).getNow(null).parts().size());
+    }
+
+    @Test
     void aStepWithoutPartsCostsTwoMessagesForEachMember() {
         relayAmong(1000);
         var step = new RunningStep(999, (from, to) -> false, 50);
@@ -153,7 +173,7 @@ class PeerExchangeTest {
     /** Members 0 and 1 relay for each other, and their links onwards are slow. */
     @Test
     void fullRelaysSlowTheirSendersWithoutDeadlock() {
-        relayAmong(4);
+        network = new SimulatedNetwork(new RelayGrid(4, 2, false));
         network.delayMillis = (from, to) -> to == from + 2 ? 1000 : 1;
         var step = new Step(0, 0);
         byte[] part = new byte[1 << 20];
@@ -174,6 +194,29 @@ class PeerExchangeTest {
         deliveries.forEach(
                 delivery -> assertEquals(List.of(), delivery.getNow(null).parts()));
         assertEquals(List.of(0, 0, 60, 60), IntStream.of(arrived).boxed().toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05})
+    void bulkCrossesTheNetworkOnceAndItsRemainderIsRelayed(double mishapChance) {
+        relayAmong(9);
+        network.mishapChance = mishapChance;
+        var step = new Step(1, 0);
+        byte[] part = new byte[StepInbox.SHORTCUT_BYTES / 8];
+        for (Member member : network.members) {
+            IntStream.range(0, 9 * 25).forEach(index -> member.exchange.post(index % 9, step, part));
+        }
+        var deliveries = network.members.stream()
+                .map(member -> member.exchange.finish(step))
+                .toList();
+        network.runFor(60_000);
+        deliveries.forEach(
+                delivery -> assertEquals(9 * 25, delivery.getNow(null).parts().size()));
+        assertEquals(mishapChance > 0, network.mishaps > 0);
+        if (mishapChance == 0) {
+            // Each member has eight peers, and six of them are in other columns.
+            assertEquals(8 * 25 + 6, total(member -> member.sentBytes) / 9.0 / part.length, 2);
+        }
     }
 
     private void relayAmong(int members) {

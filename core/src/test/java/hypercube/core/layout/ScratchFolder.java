@@ -43,7 +43,7 @@ public final class ScratchFolder implements LayoutStorage.Host {
         return spareBytes.get();
     }
 
-    List<File> files() {
+    public List<File> files() {
         return List.of(folder.toFile().listFiles());
     }
 }

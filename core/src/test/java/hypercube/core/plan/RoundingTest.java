@@ -1,10 +1,13 @@
 package hypercube.core.plan;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundingTest {
     @ParameterizedTest
@@ -15,5 +18,27 @@ class RoundingTest {
         assertEquals(Map.of("a", share, "b", share, "c", share), plan.get("shares"));
         assertEquals(cells, plan.get("cells"));
         assertEquals(3 * 6e9 / share / share, (long) plan.get("estimated_worker_rows_max"), 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {124, 127, 128, 249, 250})
+    void theBusiestCellIsNearItsEvenShareOfTheWork(int workers) {
+        assertTrue(3 / Math.pow(copies(workers), 3) <= 1.15 / workers);
+    }
+
+    /** A cell has at most three of the grid's points, so no fold can do with fewer workers. */
+    @Test
+    void eachShareIsTakenAsSoonAsItsPointsFit() {
+        for (int share = 5; share <= 18; share++) {
+            int fewest = (share * share * share + 2) / 3;
+            assertEquals(share, copies(fewest));
+            assertEquals(share - 1, copies(fewest - 1));
+        }
+    }
+
+    /** A fold copies each row as often as its share says. */
+    private static double copies(int workers) {
+        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), workers);
+        return (long) plan.fields().get("estimated_rows") / 6e9;
     }
 }

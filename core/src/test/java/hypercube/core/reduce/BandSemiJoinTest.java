@@ -9,6 +9,7 @@ import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
 import hypercube.core.reduce.ReductionPlan.Link;
 import hypercube.core.reduce.ReductionPlan.Relation;
+import hypercube.core.tile.RangeFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +21,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bounds on computed measures that may be null, over payments that arrive nearly in the order in which they were sent. */
 @Tag("slow")
@@ -115,13 +118,99 @@ class BandSemiJoinTest {
                 bound(1, TIMES[2], 0, ARRIVED, 20));
         var plan = plan(List.of(hop, hop), List.of(Link.of(List.of(new AtomCopy(0, 1), new AtomCopy(1, 0)))), bounds);
         try (var members = new InMemoryMembers(layout, 1, random)) {
-            var survivors = members.reduce(plan).await().rows();
-            BitSet[] needed = new NeededRows(layout, plan).given(survivors);
-            for (int atom = 0; atom < needed.length; atom++) {
-                assertEquals(
-                        needed[atom].stream().boxed().toList(),
-                        survivors.get(atom).stream().sorted().toList());
+            assertLeavesOnlyNeededRows(members, layout, plan);
+        }
+    }
+
+    /** Any later row is in the window, so a plain search would give up on most rows that have no partner. */
+    @Test
+    void decidesLongWindowsByANarrowBandOfAnotherMeasure() {
+        for (int seed = 0; seed < 8; seed++) {
+            var random = new Random(seed);
+            boolean isRing = seed % 2 == 1;
+            var rows = LongStream.range(0, 900)
+                    .mapToObj(id -> Arrays.<Object>asList(
+                            id,
+                            random.nextLong(isRing ? 3 : 1),
+                            random.nextLong(isRing ? 3 : 1),
+                            0L,
+                            random.nextLong(4000),
+                            random.nextInt(10) == 0 ? null : random.nextInt(-200, 2000) / 2.0,
+                            ""));
+            var layout = RandomLayout.of(List.of(new TestTable(rows.toList(), 2, TestTable.TIME, 2, 64)), 1);
+            var hop = new Relation(0, layout.rows(), List.of(), List.of(), Relation.ANY_COPY);
+            var links = IntStream.range(0, isRing ? 2 : 1)
+                    .mapToObj(from -> Link.of(List.of(new AtomCopy(from, 1), new AtomCopy(1 - from, 0))));
+            var bounds = List.of(
+                    bound(0, SENT, 1, SENT, -1), bound(0, AMOUNT, 1, AMOUNT, 0), bound(1, AMOUNT, 0, AMOUNT, seed / 2));
+            var plan = plan(List.of(hop, hop), links.toList(), bounds);
+            try (var members = new InMemoryMembers(layout, 1, random)) {
+                var survivors = members.reduce(plan).await().rows();
+                BitSet[] needed = new NeededRows(layout, plan).given(survivors);
+                for (int atom = 0; atom < needed.length; atom++) {
+                    assertTrue(
+                            survivors
+                                    .get(atom)
+                                    .containsAll(needed[atom].stream().boxed().toList()),
+                            "seed " + seed);
+                    assertTrue(isRing || survivors.get(atom).size() == needed[atom].cardinality(), "seed " + seed);
+                }
             }
+        }
+    }
+
+    /** Several batches of keys, with leaders that are lists and bitmaps, and windows that are short and long. */
+    @ParameterizedTest
+    @CsvSource({"3000, 9999, 4000", "3000, 60, 4000", "700, 9999, 300", "700, 600, 300", "12, 9999, 2000", "12, 60, 50"
+    })
+    void leavesExactlyThePartneredRowsOfManyKeys(int keys, int lastLeadingId, int window) {
+        var random = new Random(keys + lastLeadingId);
+        var layout = RandomLayout.of(List.of(payments(random, 4000, keys, 4000, TestTable.TIME)), 1);
+        var leading = List.of(new RangeFilter(TestTable.ID, 0, lastLeadingId));
+        var hops = Stream.of(leading, List.<RangeFilter>of())
+                .map(ranges -> new Relation(0, layout.rows(), ranges, List.of(), Relation.ANY_COPY))
+                .toList();
+        var bounds = List.of(
+                bound(0, SENT, 1, SENT, -1),
+                bound(1, SENT, 0, SENT, window),
+                bound(0, AMOUNT, 1, AMOUNT, 0),
+                bound(1, AMOUNT, 0, AMOUNT, 0));
+        try (var members = new InMemoryMembers(layout, 1, random)) {
+            for (int count : new int[] {2, 4}) {
+                var plan = plan(
+                        hops,
+                        List.of(Link.of(List.of(new AtomCopy(0, 1), new AtomCopy(1, 0)))),
+                        bounds.subList(0, count));
+                assertLeavesOnlyNeededRows(members, layout, plan);
+            }
+        }
+    }
+
+    /** A mask takes a byte or more for each row that it is sent with, and a bitmap an eighth. */
+    @ParameterizedTest
+    @CsvSource({"100, false", "800, true"})
+    void aRingWithoutBoundsGetsMasksOnlyIfItsPathsAreFew(int keys, boolean getsMasks) {
+        var random = new Random(0);
+        var layout = RandomLayout.of(List.of(payments(random, 3000, keys, 4000, TestTable.TIME)), 1);
+        var hop = new Relation(0, layout.rows(), List.of(), List.of(), Relation.ANY_COPY);
+        var links = IntStream.range(0, 3)
+                .mapToObj(from -> Link.of(List.of(new AtomCopy(from, 1), new AtomCopy((from + 1) % 3, 0))));
+        try (var members = new InMemoryMembers(layout, 1, random)) {
+            var result = members.reduce(plan(List.of(hop, hop, hop), links.toList(), List.of()))
+                    .await()
+                    .result();
+            assertEquals(getsMasks, result.filterBytes() > layout.rows(), result::toString);
+            assertEquals(getsMasks, result.rows() < layout.rows(), result::toString);
+        }
+    }
+
+    private static void assertLeavesOnlyNeededRows(InMemoryMembers members, RandomLayout layout, ReductionPlan plan) {
+        var survivors = members.reduce(plan).await().rows();
+        BitSet[] needed = new NeededRows(layout, plan).given(survivors);
+        for (int atom = 0; atom < needed.length; atom++) {
+            assertEquals(
+                    needed[atom].stream().boxed().toList(),
+                    survivors.get(atom).stream().sorted().toList());
         }
     }
 

@@ -14,12 +14,17 @@ import hypercube.core.layout.ScratchFolder;
 import hypercube.core.layout.ShardAssignment;
 import hypercube.core.tile.ColumnarRows;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The members of one layout, in this process. Each split is scanned by any of them, and the last few tables are temporary. */
@@ -29,10 +34,17 @@ final class InMemoryMembers implements AutoCloseable {
 
     final InMemoryNetwork network;
 
+    final BitSet inherited = new BitSet();
+    final BitSet shipped = new BitSet();
+    final ScratchFolder scratch;
+
     private final RandomLayout layout;
+    private final List<String> names;
+    private final InMemoryMembers earlier;
+    private final int[] deputies;
+    private final List<CoverStore> covers;
     private final ShardAssignment assignment;
     private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
-    private final ScratchFolder scratch;
     private final List<LayoutStorage> storages = new ArrayList<>();
     private final List<LocalLayout> parts;
 
@@ -53,25 +65,99 @@ final class InMemoryMembers implements AutoCloseable {
     }
 
     InMemoryMembers(RandomLayout layout, int members, Random random) {
+        this(
+                layout,
+                IntStream.range(0, members)
+                        .mapToObj(member -> "first " + member)
+                        .toList(),
+                null,
+                random);
+    }
+
+    /** @param earlier the generation before, whose members have their shards here if they have the same names, or null */
+    InMemoryMembers(RandomLayout layout, List<String> names, InMemoryMembers earlier, Random random) {
+        int members = names.size();
         this.layout = layout;
-        this.assignment = new ShardAssignment(layout.spec().shards(), members);
+        this.names = names;
+        this.earlier = earlier;
+        int[] holders = stillThere(shard -> earlier.assignment.owner(shard));
+        this.assignment = earlier == null
+                ? new ShardAssignment(holders.length, members)
+                : ShardAssignment.balanced(
+                        holders, random.doubles(members, 1, 3).toArray());
+        IntStream.range(0, holders.length)
+                .filter(shard -> holders[shard] == assignment.owner(shard))
+                .forEach(inherited::set);
+        IntStream.range(0, holders.length)
+                .filter(shard -> holders[shard] != ShardAssignment.NOBODY && !inherited.get(shard))
+                .forEach(shipped::set);
+        this.deputies = assignment.deputies(names, names);
         this.network = new InMemoryNetwork(members, random.nextLong());
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
                 .toList();
         // With one member it is all on the heap, and with more, less and less of it.
         this.scratch = new ScratchFolder(members == 1 ? Long.MAX_VALUE : 400 * layout.rows() / members / members);
-        int lasting = random.nextInt(1, layout.tables().size() + 1);
+        int lasting = earlier == null
+                ? random.nextInt(1, layout.tables().size() + 1)
+                : earlier.parts.get(0).spec().tables().size();
         this.parts = build(0, lasting, scanners);
         this.temporary = IntStream.range(lasting, layout.tables().size())
                 .mapToObj(table -> build(table, table + 1, scanners))
                 .toList();
         // Little enough that reductions have to wait for each other's memory.
         long workingBytes = 1 + random.nextInt(100) * layout.rows();
-        this.reducers = IntStream.range(0, members)
-                .mapToObj(member ->
-                        new SemiJoinReducer(parts.get(member), workingBytes, network.exchanges.get(member), pool))
+        this.covers = network.exchanges.stream()
+                .map(exchange -> new CoverStore(assignment, deputies, exchange))
                 .toList();
+        this.reductions = earlier == null ? 0 : earlier.reductions;
+        this.reducers = IntStream.range(0, members)
+                .mapToObj(member -> new SemiJoinReducer(
+                        parts.get(member),
+                        workingBytes,
+                        network.exchanges.get(member),
+                        pool,
+                        (isCancelled, work) -> work.run(),
+                        covers.get(member),
+                        formerly(member).map(before -> earlier.reducers.get(before))))
+                .toList();
+    }
+
+    /** Gives those that are whole. */
+    long[] inheritCovers(long[] ids) {
+        int[] owners = stillThere(shard -> earlier.assignment.owner(shard));
+        int[] sources = stillThere(shard -> earlier.deputies[shard]);
+        Arrays.setAll(sources, shard -> owners[shard] == ShardAssignment.NOBODY ? sources[shard] : owners[shard]);
+        return onEach(member -> covers.get(member)
+                        .inherit(Long.MIN_VALUE, formerly(member).map(earlier.covers::get), ids, sources, pool))
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join()
+                .get(0);
+    }
+
+    List<LocalLayout.ShardDigest> digests() {
+        return parts.stream()
+                .flatMap(part -> part.digests().stream())
+                .sorted(Comparator.comparingInt(LocalLayout.ShardDigest::shard))
+                .toList();
+    }
+
+    KeyedShard shard(int shard) {
+        return parts.get(assignment.owner(shard)).shard(0, 0, assignment.place(shard));
+    }
+
+    /** By shard, the member here that had some role for it in the generation before. */
+    private int[] stillThere(IntUnaryOperator role) {
+        return IntStream.range(0, layout.spec().shards())
+                .map(shard -> earlier == null ? ShardAssignment.NOBODY : role.applyAsInt(shard))
+                .map(member -> member == ShardAssignment.NOBODY ? member : names.indexOf(earlier.names.get(member)))
+                .toArray();
+    }
+
+    private Optional<Integer> formerly(int member) {
+        return Optional.ofNullable(earlier)
+                .map(before -> before.names.indexOf(names.get(member)))
+                .filter(before -> before >= 0);
     }
 
     List<TableSummary> summaries() {
@@ -118,7 +204,10 @@ final class InMemoryMembers implements AutoCloseable {
                     storages.add(storage);
                     return new LayoutBuilder(
                                     -1 - from, spec, assignment, network.exchanges.get(member), pool, storage, scans)
-                            .build();
+                            .build(
+                                    formerly(member).map(before -> earlier.parts.get(before)),
+                                    from == 0 ? inherited : new BitSet(),
+                                    from == 0 ? shipped : new BitSet());
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -52,6 +52,42 @@ class SemiJoinReducerTest {
         coversKeepEveryRow(0, 4, LayeredPlans::draw);
     }
 
+    /** The batch has only looser queries, which lack some of the filters and bounds. */
+    @Test
+    void aQueryBorrowsTheCoverOfALooserFormAndNeverOfAStricterOne() {
+        int borrowed = 0;
+        for (long seed = 0; seed < 40; seed++) {
+            var random = random(seed);
+            var layout = RandomLayout.draw(random);
+            var drawing = new RandomPlans(random, layout);
+            var strict = drawing.draw();
+            var loose = drawing.covering(strict);
+            try (var members = members(layout, random)) {
+                for (var pair : List.of(List.of(loose, strict), List.of(strict, loose))) {
+                    var batch = List.of(pair.get(0), pair.get(0));
+                    var query = pair.get(1);
+                    var selector = new CoverSelector(batch, atom -> 1, loose.limits(), members.summaries(), true);
+                    for (CoveringQuery cover : selector.coverFor(query).stream().toList()) {
+                        var start = new ReductionPlan.Cover(
+                                members.reduce(cover.plan()).id(),
+                                cover.atomsFor(query).orElseThrow());
+                        check(
+                                new NeededRows(layout, query),
+                                query,
+                                members.reduce(query.startingFrom(start)).await());
+                        borrowed += (int) pair.stream()
+                                        .map(CoveringQuery::coreOf)
+                                        .map(CoveringQuery::formOf)
+                                        .distinct()
+                                        .count()
+                                - 1;
+                    }
+                }
+            }
+        }
+        assertTrue(borrowed >= 5, borrowed + " queries had the cover of another form");
+    }
+
     /** {@code -Dtrials=100000} for a long run. */
     @Test
     @Tag("slow")

@@ -74,7 +74,6 @@ class OneLostMachineTest {
      * that is lost has nothing to do with it.
      */
     @Test
-    @KnownIssue(name = "large-cell-gets-no-help", failsWith = "The round hangs")
     void aCellOnASlowMachineEndsWithinTheHour() {
         var shuffle = Shuffle.draw(new Random(WordHash.route(966))).orElseThrow();
         var random = new Random(WordHash.route(23457));

@@ -61,7 +61,7 @@ class OverlappingReadersTest {
             this.random = new Random(WordHash.route(seed));
             this.lingers = lingers;
             IntStream.range(0, 3).forEach(i -> machines.add(new Machine("m" + i, 2, 1)));
-            var options = new SchedulingOptions(1 << random.nextInt(4), 3 + random.nextInt(3), 3, 0, hasFullReserve);
+            var options = new SchedulingOptions(1 << random.nextInt(4), 3 + random.nextInt(3), 3, 0, hasFullReserve, 0);
             this.scheduler = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), options, this);
         }
 

@@ -33,6 +33,10 @@ record Shuffle(ClusterCapacity capacity, GridPlan plan, TileTotals totals) {
                 1 + random.nextInt(4),
                 random.nextInt(8) == 0 ? 20_000 : 1L << 30,
                 random.nextInt(3) == 0 ? 8 : 1);
+        return draw(capacity, random);
+    }
+
+    static Optional<Shuffle> draw(ClusterCapacity capacity, Random random) {
         Problem problem = RandomProblem.of(Graph.values()[random.nextInt(Graph.values().length)], 3000, random);
         var splits = new Splits(problem, 1, InputChunk::compacted, random);
         var statistics = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());

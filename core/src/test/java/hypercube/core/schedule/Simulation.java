@@ -105,7 +105,8 @@ final class Simulation implements JoinStageScheduler.ClusterView {
                 Math.min(partitions, counted * cores),
                 counted,
                 breakableShare(),
-                start == Start.EARLY);
+                start == Start.EARLY,
+                0);
         this.scheduler = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), options, this);
         long work =
                 shuffle.plan().grid().cells().stream().mapToLong(shuffle::work).sum();

@@ -23,7 +23,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Times the join of a {@link FullSizeCell} on all cores, without Spark. See journal/narrow-indexes.md.
  *
- * <p>The arguments are TRANSFERS MEMORY_BYTES RUNS, and any of the words {@code countries}, {@code sparse}, {@code dense}, {@code whole}
+ * <p>The arguments are TRANSFERS MEMORY_BYTES RUNS, and any of the words {@code countries}, {@code sparse}, {@code dense},
+ * {@code share7} (the cell of 127 machines), {@code whole}
  * (not region by region) and {@code sifted} (out of core).
  */
 final class CellBenchmark implements LocalJoin.Host, MemoryBudget {
@@ -38,7 +39,7 @@ final class CellBenchmark implements LocalJoin.Host, MemoryBudget {
     CellBenchmark(long transfers, List<String> options) {
         this.cell = new FullSizeCell(
                 transfers,
-                options.contains("dense") ? 1 : 9,
+                options.contains("dense") ? 1 : options.contains("share7") ? 7 : 9,
                 options.contains("countries"),
                 options.contains("sparse"));
         this.options = options;

@@ -1,8 +1,8 @@
 package hypercube.gateway.access;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.spark.limits.BoundedCall;
-import hypercube.store.error.CodedException;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;

@@ -42,7 +42,8 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
             Unpivot Unpivot.Values ShowString HtmlString UnresolvedTableValuedFunction NAFill NADrop NAReplace
             NAReplace.Replacement StatSummary StatDescribe StatCov StatCorr StatApproxQuantile
 
-            Catalog CurrentCatalog CurrentDatabase ListTables ListColumns TableExists DropTempView
+            Catalog CurrentCatalog CurrentDatabase ListTables ListColumns TableExists DropTempView ListCatalogs
+            ListDatabases GetDatabase DatabaseExists GetTable SetCurrentDatabase SetCurrentCatalog
 
             Expression ExpressionCommon Expression.UnresolvedAttribute Expression.UnresolvedFunction
             Expression.ExpressionString Expression.UnresolvedStar Expression.UnresolvedRegex

@@ -1,5 +1,7 @@
 package hypercube.gateway.access;
 
+import java.util.function.Supplier;
+
 /**
  * The token with which a request came, as its hash. A request may be analysed for long before it does anything, and by
  * then its user may have another token.
@@ -18,9 +20,17 @@ public record RequestToken(String hash) {
     }
 
     public static void during(String token, Runnable request) {
-        SERVED.set(of(token));
-        try {
+        of(token).serving(() -> {
             request.run();
+            return null;
+        });
+    }
+
+    /** Does work for the request that brought this token, on a thread that is not the request's own. */
+    public <T> T serving(Supplier<T> work) {
+        SERVED.set(this);
+        try {
+            return work.get();
         } finally {
             SERVED.remove();
         }

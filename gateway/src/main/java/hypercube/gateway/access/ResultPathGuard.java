@@ -1,9 +1,9 @@
 package hypercube.gateway.access;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 
@@ -24,7 +24,7 @@ public record ResultPathGuard(Path results) {
         if (place.isBlank() || !GatewayFiles.canName(place)) {
             throw new CodedException(ErrorCode.BAD_OPTION, "'" + place + "' is neither a path nor a URL.");
         }
-        return LocationParser.writable(url);
+        return LocationParser.result(url);
     }
 
     public void check(User user, String url) {

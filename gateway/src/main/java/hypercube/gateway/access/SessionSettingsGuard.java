@@ -1,20 +1,26 @@
 package hypercube.gateway.access;
 
+import hypercube.gateway.GatewaySetting;
 import java.util.List;
 import java.util.Set;
 
 /** The settings that an analyst may read or change. A session also holds the cluster's secrets, so reading counts. */
 public final class SessionSettingsGuard {
-    /** A batch's deadline, in milliseconds since the epoch. It is only shown, in the web UI. */
+    /** A batch's deadline, in milliseconds since the epoch. The scheduler works towards it. */
     public static final String DEADLINE = "spark.hypercube.deadline";
 
     /** The name of the pin that the session made without naming it. It goes with the settings to another gateway. */
     public static final String PIN = "spark.hypercube.pin";
 
+    /** Followed by a name, this is the value of that parameter. */
+    public static final String PARAMETER = "spark.hypercube.param.";
+
     private static final Set<String> CHANGEABLE = Set.of(
             DEADLINE,
             PIN,
+            GatewaySetting.QUERY_TIMEOUT.key(),
             "spark.hypercube.version",
+            "spark.hypercube.resultFormat",
             "spark.hypercube.workers",
             "spark.hypercube.skew",
             "spark.hypercube.prune",
@@ -49,7 +55,7 @@ public final class SessionSettingsGuard {
     private SessionSettingsGuard() {}
 
     public static boolean isChangeable(String key) {
-        return CHANGEABLE.contains(key);
+        return CHANGEABLE.contains(key) || key.startsWith(PARAMETER);
     }
 
     public static boolean maySet(String key, String value) {

@@ -20,17 +20,33 @@ public final class StatementGuard {
             LocalRelation Offset OneRowRelation PipeOperator Pivot Project RepartitionByExpression ResolvedInlineTable
             Sample Sort SubqueryAlias Union Unpivot UnresolvedHaving UnresolvedHint UnresolvedInlineTable
             UnresolvedRelation UnresolvedSubqueryColumnAliases UnresolvedTVFAliases UnresolvedTableValuedFunction
-            UnresolvedWith WithWindowDefinition NameParameterizedQuery
+            UnresolvedWith WithWindowDefinition NameParameterizedQuery Since
 
             Call UnresolvedProcedure ExplainCommand DescribeColumn DescribeFunction DescribeQueryCommand
             DescribeRelation DescribeProcedureCommand ShowColumns ShowFunctions ShowNamespacesCommand
             ShowProceduresCommand ShowTables ShowViews CurrentNamespace$ UnresolvedFunctionName UnresolvedNamespace
-            UnresolvedTableOrView
+            UnresolvedTableOrView RelationTimeTravel DescribeNamespace ShowTableProperties ShowCurrentNamespaceCommand
+            SetNamespaceCommand SetCatalogAndNamespace
 
             CreateViewCommand DropView UnresolvedIdentifier CreateSQLFunctionCommand SetCommand ResetCommand
             """.split("\\s+"));
 
+    /** Which table such a statement may change is for the catalog to say. */
+    private static final Set<String> CHANGES = Set.of("""
+            CreateTable CreateTableAsSelect CreateView DeleteFromTable DropTable InsertIntoStatement MergeIntoTable
+            ReplaceTable ReplaceTableAsSelect TruncateTable UpdateTable UnresolvedIdentifier UnresolvedTable
+            """.split("\\s+"));
+
     private StatementGuard() {}
+
+    /** For a statement that is known to change one of the store's tables or views, and nothing else. */
+    public static void checkChange(User user, Object parsed) {
+        ParsedPlanWalker.forEachOperator(parsed, plan -> {
+            if (!CHANGES.contains(plan.getClass().getSimpleName())) {
+                checkOperator(user, plan);
+            }
+        });
+    }
 
     public static void check(User user, Object parsed) {
         ParsedPlanWalker.forEachOperator(parsed, plan -> checkOperator(user, plan));
@@ -40,7 +56,8 @@ public final class StatementGuard {
         String name = plan.getClass().getSimpleName();
         if (!ALLOWED.contains(name)) {
             throw user.forbidden("use this kind of statement (" + name + ")");
-        } else if (plan instanceof UnresolvedRelation table && !table.options().isEmpty()) {
+        } else if (plan instanceof UnresolvedRelation table
+                && !table.clearWritePrivileges().options().isEmpty()) {
             throw user.forbidden("pass options to a table");
         } else if (plan instanceof CreateViewCommand view && view.viewType() != LocalTempView$.MODULE$
                 || plan instanceof CreateSQLFunctionCommand function && !function.isTemp()

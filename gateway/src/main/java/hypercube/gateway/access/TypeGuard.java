@@ -2,7 +2,7 @@ package hypercube.gateway.access;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.util.function.Function;
 import org.apache.spark.sql.catalyst.expressions.CsvToStructs;
 import org.apache.spark.sql.catalyst.expressions.Expression;

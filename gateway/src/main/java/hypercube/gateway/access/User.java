@@ -1,7 +1,7 @@
 package hypercube.gateway.access;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 
 /**
  * Someone whom the gateway knows.

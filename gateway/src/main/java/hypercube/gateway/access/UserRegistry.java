@@ -1,10 +1,10 @@
 package hypercube.gateway.access;
 
 import com.google.common.hash.Hashing;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

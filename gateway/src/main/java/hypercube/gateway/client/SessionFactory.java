@@ -4,6 +4,7 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.internals.RemoteConnectClient;
 import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.sql.DirectCalls;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.sql.SessionCatalogGuard;
 import hypercube.spark.limits.GreedyTaskPlugin;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.Dataset;
@@ -72,14 +74,26 @@ public final class SessionFactory {
                 : RemoteConnectClient.call(session, sql, arguments);
     }
 
+    /** Calls one of the gateway's procedures with named arguments, in one round trip. */
+    public static List<Row> callProcedure(SparkSession session, String procedure, Map<String, ?> arguments) {
+        Optional<List<Row>> answer = session instanceof org.apache.spark.sql.classic.SparkSession embedded
+                ? asOneRequest(session, () -> DirectCalls.call(embedded, procedure, arguments))
+                : Optional.empty();
+        return answer.orElseGet(() -> {
+            var names =
+                    arguments.keySet().stream().map(key -> key + " => :" + key).collect(Collectors.joining(", "));
+            return call(session, "CALL %s(%s)".formatted(procedure, names), arguments);
+        });
+    }
+
     /** Runs any statement, and hands over its result with the schema. */
     public static <T> T read(SparkSession session, String sql, Function<Dataset<Row>, T> reader) {
         return asOneRequest(session, () -> reader.apply(session.sql(sql)));
     }
 
-    /** A procedure has run once its call is analysed, so its answer need not be planned and executed like a query. */
+    /** A command has run by now, so its answer need not be planned and executed like a query. */
     private static List<Row> rowsOf(Dataset<Row> statement) {
-        if (!(statement.queryExecution().analyzed() instanceof CommandResult answer)) {
+        if (!(statement.queryExecution().commandExecuted() instanceof CommandResult answer)) {
             return statement.collectAsList();
         }
         var convert = CatalystTypeConverters.createToScalaConverter(answer.schema());

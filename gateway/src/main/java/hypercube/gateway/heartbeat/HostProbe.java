@@ -32,6 +32,16 @@ public record HostProbe(int port, Duration timeout) {
         }
     }
 
+    /** Whether the machine's kernel takes a connection, which needs nothing of the server's process. */
+    public boolean accepts(String host) {
+        try (var socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(host, port), (int) timeout.toMillis());
+            return true;
+        } catch (IOException failure) {
+            return false;
+        }
+    }
+
     /** Whether nothing listens there, as when a machine is back from a power loss that closed no connection. */
     boolean refuses(String host, int otherPort) {
         try (var socket = new Socket(Proxy.NO_PROXY)) {

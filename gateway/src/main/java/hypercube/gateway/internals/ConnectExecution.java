@@ -1,29 +1,20 @@
 package hypercube.gateway.internals;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.Collection;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.lang3.ThreadUtils;
-import org.apache.spark.QueryContext;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkException;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
-import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
 import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
-import org.sparkproject.connect.google_protos.rpc.ErrorInfo;
-import org.sparkproject.connect.google_protos.rpc.Status;
-import org.sparkproject.connect.grpc.protobuf.StatusProto;
-import org.sparkproject.connect.protobuf.InvalidProtocolBufferException;
-import scala.Option;
-import scala.collection.immutable.Map$;
+import org.sparkproject.connect.grpc.Status;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
 
@@ -88,6 +79,18 @@ public final class ConnectExecution {
         return holder.request().getUserContext().getUserId();
     }
 
+    public Object request() {
+        return holder.request();
+    }
+
+    /** Runs the action once the execution's thread has ended. */
+    public void afterEnd(Runnable action) {
+        WAITERS.execute(() -> {
+            Uninterruptibles.joinUninterruptibly(thread);
+            action.run();
+        });
+    }
+
     /** Empty for a DataFrame. */
     public String sql() {
         return holder.request().getPlan().getRoot().getSql().getQuery();
@@ -102,8 +105,9 @@ public final class ConnectExecution {
     public void fail(CodedException why) {
         try {
             holder.responseObserver()
-                    .onError(org.sparkproject.connect.grpc.Status.RESOURCE_EXHAUSTED
+                    .onError(Status.RESOURCE_EXHAUSTED
                             .withDescription(why.getMessage())
+                            .withCause(why)
                             .asRuntimeException());
         } catch (IllegalStateException answered) {
             // The first answer stands.
@@ -113,28 +117,12 @@ public final class ConnectExecution {
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);
-        return OptionConverters.toJava(holder.responseObserver().getError()).map(ConnectExecution::unwrapped);
+        return OptionConverters.toJava(holder.responseObserver().getError()).map(this::unwrapped);
     }
 
-    /** Spark sends a failure as its class, its condition and its message, within a status that would pass for a broken connection. */
-    private static Throwable unwrapped(Throwable sent) {
-        Status status = StatusProto.fromThrowable(sent);
-        if (status == null || status.getDetailsCount() == 0) {
-            return Objects.requireNonNullElse(sent.getCause(), sent);
-        }
-        try {
-            ErrorInfo error = status.getDetails(0).unpack(ErrorInfo.class);
-            if (error.getMetadataOrDefault("classes", "").contains('"' + AnalysisException.class.getName() + '"')) {
-                return new CodedException(ErrorCode.BAD_SQL, status.getMessage());
-            }
-            return new SparkException(
-                    error.getReason() + ": " + status.getMessage(),
-                    null,
-                    Option.apply(error.getMetadataOrDefault("errorClass", null)),
-                    Map$.MODULE$.empty(),
-                    new QueryContext[0]);
-        } catch (InvalidProtocolBufferException otherDetails) {
-            return new SparkException(status.getMessage());
-        }
+    private Throwable unwrapped(Throwable sent) {
+        var session = new ConnectSession(user(), holder.request().getSessionId());
+        return ConnectError.behind(Status.fromThrowable(sent), Status.trailersFromThrowable(sent), Optional.of(session))
+                .orElse(sent);
     }
 }

@@ -6,9 +6,14 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.connect.service.SparkConnectService;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.sparkproject.connect.grpc.BindableService;
+import org.sparkproject.connect.grpc.Metadata;
 
 /** Spark's Connect service without Spark's listener, which has neither TLS nor more than one token. */
 public final class ConnectService {
+    /** The active gateway's address. A standby puts it in each call that it forwards, and in that call's answer. */
+    public static final Metadata.Key<String> FORWARDED_TO =
+            Metadata.Key.of("hypercube-forwarded-to", Metadata.ASCII_STRING_MARSHALLER);
+
     private ConnectService() {}
 
     /** Starting the service opens that listener for a moment: on loopback, under a token that nobody has. */

@@ -1,7 +1,7 @@
 package hypercube.gateway.internals;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import io.netty.channel.ChannelOption;
 import java.io.File;
 import java.io.IOException;
@@ -29,6 +29,7 @@ import scala.runtime.BoxedUnit;
 public final class RemoteConnectClient {
     private static final int CONNECT_MILLIS = 5000;
     private static final int PING_SECONDS = 10;
+    private static final int MOST_TRAILER_BYTES = 1 << 20;
 
     private RemoteConnectClient() {}
 
@@ -51,7 +52,8 @@ public final class RemoteConnectClient {
                     .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                     .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                     .maxInboundMessageSize(settings.grpcMaxMessageSize())
-                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                    .maxInboundMetadataSize(MOST_TRAILER_BYTES)
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new RemoteFailureInterceptor())
                     .build();
             return SparkSession.builder()
                     .client(new SparkConnectClient(settings.configuration(), channel))

@@ -3,6 +3,7 @@ package hypercube.gateway.internals;
 import java.util.List;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.sql.Row;
@@ -25,6 +26,11 @@ public final class SparkInternals {
         return SparkHadoopUtil.get().newConfiguration(SparkEnv.get().conf());
     }
 
+    /** Changes the running driver's own settings, and gives the value that then holds. */
+    public static String setIfMissing(SparkContext spark, String name, String value) {
+        return spark.conf().setIfMissing(name, value).get(name);
+    }
+
     /** The functions that only DataFrames can call. */
     public static FunctionRegistry internalFunctions() {
         return FunctionRegistry$.MODULE$.internal();
@@ -45,9 +51,31 @@ public final class SparkInternals {
         }
     }
 
+    /** A session with the same settings and temporary objects, which goes its own way from now on. */
+    public static SparkSession copyOf(SparkSession session) {
+        SparkSession copy = session.cloneSession();
+        for (VariableDefinition variable : variables(session)) {
+            copy.sessionState()
+                    .catalogManager()
+                    .tempVariableManager()
+                    .create(
+                            CollectionConverters.asScala(
+                                            List.of(variable.identifier().name()))
+                                    .toSeq(),
+                            variable,
+                            true);
+        }
+        return copy;
+    }
+
     /** Analyses a query. Do not pass a command, since Spark would also run it. */
     public static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
         return Dataset.ofRows(session, parsed);
+    }
+
+    /** Analyses a command and runs it. */
+    public static void carryOut(SparkSession session, LogicalPlan parsed) {
+        Dataset.ofRows(session, parsed).queryExecution().assertCommandExecuted();
     }
 
     /** Whether Spark will read the whole of a plan that is already normalised from its cache. */

@@ -2,13 +2,13 @@ package hypercube.gateway.internals;
 
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
+import org.apache.spark.resource.ResourceProfile;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import scala.Option;
-import scala.collection.immutable.Map$;
+import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.FutureConverters;
 
@@ -39,9 +39,10 @@ public record SparkMasterClient(SparkContext spark) {
         return backend().totalCoreCount().get();
     }
 
-    /** Stops no executor, but starts no more than this many. Returns whether the master has heard. */
-    public boolean limit(int executors) {
-        return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
+    /** Stops no executor, but has no more than this many started. It does not wait for the master's answer. */
+    public void limit(int executors) {
+        ResourceProfile profile = spark.resourceProfileManager().defaultResourceProfile();
+        backend().doRequestTotalExecutors(new Map.Map1<>(profile, executors));
     }
 
     /**
@@ -51,25 +52,6 @@ public record SparkMasterClient(SparkContext spark) {
     public CompletionStage<Boolean> isKnownToMaster() {
         var none = CollectionConverters.asScala(List.<String>of()).toList();
         return FutureConverters.asJava(backend().doKillExecutors(none)).thenApply(Boolean.TRUE::equals);
-    }
-
-    public void release(List<String> executors) {
-        ExecutorAllocationClient client = backend();
-        client.killExecutors(CollectionConverters.asScala(executors).toList(), false, false, true);
-    }
-
-    /**
-     * Asks again for the end of the executors that have been released and still run. Spark asks the master only once, and
-     * from then on neither gives them a task nor lets them be released again.
-     */
-    public void repeatReleases() {
-        var backend = backend();
-        List<String> released;
-        synchronized (backend) {
-            released = List.copyOf(CollectionConverters.asJava(
-                    backend.executorsPendingToRemove().keySet()));
-        }
-        released.forEach(this::kill);
     }
 
     /** This driver counts it as lost at once, whether or not the master can be reached. */

@@ -2,10 +2,10 @@ package hypercube.gateway.quarantine;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.quarantine.QuarantineEntry.Verdict;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -15,6 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.slf4j.LoggerFactory;
@@ -24,10 +27,18 @@ public final class Quarantine {
     private static final int ALL_PERMITS = Integer.MAX_VALUE;
     private static final Duration BETWEEN_PINGS = Duration.ofMillis(500);
 
+    /** A suspect holds other queries back for this long at a time, while it waits for the running ones to end. */
+    private static final Duration DRAIN = Duration.ofSeconds(5);
+
     private final QuarantineFolder folder;
     private final List<SupervisorClient> supervisors;
     private final Duration term;
     private final Duration longestWait;
+    private final Consumer<CodedException> stopTrial;
+    private final AtomicInteger nights = new AtomicInteger();
+
+    /** Held by the one suspect that waits for all permits or has them. */
+    private final Semaphore nextTrial = new Semaphore(1, true);
 
     /** A trial takes all permits, and any other request one. It is fair, so neither kind starves. */
     private final Semaphore permits = new Semaphore(ALL_PERMITS, true);
@@ -48,13 +59,35 @@ public final class Quarantine {
         public void end(boolean answered) {
             mark.ifPresent(file -> file.toFile().delete());
             if (trial && answered) {
-                folder.remove(fingerprint);
+                folder.acquit(fingerprint);
+                supervisors.forEach(supervisor -> supervisor.acquit(fingerprint));
             }
             permits.release(trial ? ALL_PERMITS : 1);
+            if (trial) {
+                nextTrial.release();
+            }
         }
     }
 
-    public Quarantine(SparkConf conf, Path folder) {
+    /** Until it is closed, every suspect is refused. It may be closed more than once. */
+    public final class Night implements AutoCloseable {
+        private final AtomicBoolean closed = new AtomicBoolean();
+
+        private Night() {
+            nights.incrementAndGet();
+        }
+
+        @Override
+        public void close() {
+            if (!closed.getAndSet(true)) {
+                nights.decrementAndGet();
+            }
+        }
+    }
+
+    /** @param stopTrial stops the suspect that is running, with that failure */
+    public Quarantine(SparkConf conf, Path folder, Consumer<CodedException> stopTrial) {
+        this.stopTrial = stopTrial;
         this.folder = new QuarantineFolder(folder);
         term = GatewaySetting.QUARANTINE.duration(conf);
         longestWait = GatewaySetting.QUEUE_WAIT.duration(conf);
@@ -81,14 +114,42 @@ public final class Quarantine {
         this.folder.removeOlderThan(term);
     }
 
-    /** Waits, within bounds, until the request may run. Throws if it may not run here. */
+    /** To be held for as long as a night has queries left that are no suspects. */
+    public Night night() {
+        return new Night();
+    }
+
+    /** Waits, within bounds, until the request may run. Throws if it may not run now. */
     public Permit enter(String fingerprint) throws InterruptedException {
+        Optional<QuarantineEntry> suspicion = suspicionOf(fingerprint);
+        if (suspicion.isPresent()) {
+            awaitStandby(longestWait.minusSeconds(suspicion.get().ageSeconds()));
+            if (beginTrial(fingerprint)) {
+                return new Permit(fingerprint, true);
+            }
+        }
+        long halfMillis = longestWait.toMillis() / 2;
+        if (!permits.tryAcquire(halfMillis, TimeUnit.MILLISECONDS)) {
+            if (permits.availablePermits() == 0) {
+                stopTrial.accept(
+                        new CodedException(
+                                ErrorCode.QUERY_SUSPECTED,
+                                "This query was running when a gateway crashed, so it must run alone, and it has kept others waiting for too long. Send it again when the cluster is idle."));
+            }
+            if (!permits.tryAcquire(halfMillis, TimeUnit.MILLISECONDS)) {
+                throw waitedTooLong();
+            }
+        }
+        return new Permit(fingerprint, false);
+    }
+
+    /** Throws for a culprit, and for a suspect while a night runs. */
+    private Optional<QuarantineEntry> suspicionOf(String fingerprint) {
         var asked = supervisors.stream()
                 .map(supervisor -> supervisor.find(fingerprint))
                 .toList();
-        Optional<QuarantineEntry> here = folder.find(fingerprint).filter(this::isInForce);
         List<QuarantineEntry> all = Stream.concat(
-                        here.stream(), asked.stream().flatMap(answer -> answer.join().stream()))
+                        folder.find(fingerprint).stream(), asked.stream().flatMap(answer -> answer.join().stream()))
                 .filter(this::isInForce)
                 .toList();
         for (QuarantineEntry entry : all) {
@@ -96,17 +157,58 @@ public final class Quarantine {
                 throw refuseCulprit(fingerprint, entry);
             }
         }
-        boolean trial = here.isPresent();
-        if (!trial && !all.isEmpty()) {
+        if (!all.isEmpty() && nights.get() > 0) {
             throw refuseSuspect(all.get(0));
         }
-        if (!permits.tryAcquire(trial ? ALL_PERMITS : 1, longestWait.toMillis(), TimeUnit.MILLISECONDS)) {
-            throw new CodedException(
-                    ErrorCode.LIMIT_REACHED,
-                    "The query waited %d s, because this gateway has crashed and now runs the suspected queries one at a time. Try later."
-                            .formatted(longestWait.toSeconds()));
+        return all.stream().findFirst();
+    }
+
+    /** A trial may crash this gateway too, so the one that crashed is given time to come back. */
+    private void awaitStandby(Duration longest) throws InterruptedException {
+        long end = System.nanoTime() + longest.toNanos();
+        while (!supervisors.isEmpty()
+                && end - System.nanoTime() > 0
+                && supervisors.stream().noneMatch(SupervisorClient::gatewayIsReady)) {
+            Thread.sleep(BETWEEN_PINGS.toMillis());
         }
-        return new Permit(fingerprint, trial);
+    }
+
+    /** False if the query has been acquitted while it waited. It then holds no permit. */
+    private boolean beginTrial(String fingerprint) throws InterruptedException {
+        long end = System.nanoTime() + longestWait.toNanos();
+        if (!nextTrial.tryAcquire(longestWait.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw waitedTooLong();
+        }
+        int taken = 0;
+        boolean begun = false;
+        try {
+            takeAllPermits(end);
+            taken = ALL_PERMITS;
+            begun = suspicionOf(fingerprint).isPresent();
+            return begun;
+        } finally {
+            if (!begun) {
+                permits.release(taken);
+                nextTrial.release();
+            }
+        }
+    }
+
+    /** After each drain that fails, the queries that have queued behind the suspect start. */
+    private void takeAllPermits(long endNanos) throws InterruptedException {
+        while (!permits.tryAcquire(
+                ALL_PERMITS, Math.min(DRAIN.toNanos(), endNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+            if (endNanos - System.nanoTime() <= 0) {
+                throw waitedTooLong();
+            }
+        }
+    }
+
+    private CodedException waitedTooLong() {
+        return new CodedException(
+                ErrorCode.LIMIT_REACHED,
+                "The query waited %d s, because a gateway has crashed and the suspected queries now run one at a time. Try later."
+                        .formatted(longestWait.toSeconds()));
     }
 
     private boolean isInForce(QuarantineEntry entry) {
@@ -138,7 +240,7 @@ public final class Quarantine {
     private static CodedException refuseSuspect(QuarantineEntry entry) {
         return new CodedException(
                 ErrorCode.QUERY_SUSPECTED,
-                "This query was running when the gateway %s %s, and may have been the cause. Send it to that gateway again, which will run it alone."
+                "This query was running when the gateway %s %s, and may have been the cause. It may not run beside a night. Send it again when the night has ended."
                         .formatted(entry.gateway(), entry.cause()));
     }
 }

@@ -1,5 +1,7 @@
 package hypercube.gateway.quarantine;
 
+import java.time.Duration;
+
 /**
  * What one gateway's crash says about one query.
  *
@@ -11,5 +13,9 @@ public record QuarantineEntry(Verdict verdict, String gateway, String cause, lon
     public enum Verdict {
         SUSPECT,
         CULPRIT
+    }
+
+    QuarantineEntry olderBy(Duration time) {
+        return new QuarantineEntry(verdict, gateway, cause, ageSeconds + time.toSeconds());
     }
 }

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -55,18 +57,24 @@ public record QuarantineFolder(Path folder) {
         Path file = entries().resolve(fingerprint);
         try {
             var entry = Json.read(Files.readString(file), QuarantineEntry.class);
-            return Optional.of(new QuarantineEntry(
-                    entry.verdict(),
-                    entry.gateway(),
-                    entry.cause(),
-                    ageOf(file.toFile()).toSeconds()));
+            return Optional.of(entry.olderBy(ageOf(file.toFile())));
         } catch (IOException | UncheckedIOException absentOrTorn) {
             return Optional.empty();
         }
     }
 
-    void remove(String fingerprint) {
-        entries().resolve(fingerprint).toFile().delete();
+    /** By fingerprint. */
+    public Map<String, QuarantineEntry> all() {
+        var all = new HashMap<String, QuarantineEntry>();
+        filesIn(entries()).forEach(file -> find(file.getName()).ifPresent(entry -> all.put(file.getName(), entry)));
+        return all;
+    }
+
+    /** Frees a suspect, but no culprit. */
+    public void acquit(String fingerprint) {
+        find(fingerprint)
+                .filter(entry -> entry.verdict() == Verdict.SUSPECT)
+                .ifPresent(entry -> entries().resolve(fingerprint).toFile().delete());
     }
 
     void removeOlderThan(Duration term) {

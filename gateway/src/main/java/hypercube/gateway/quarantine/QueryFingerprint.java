@@ -47,6 +47,11 @@ public record QueryFingerprint(String hash, boolean executes) {
                 : Optional.empty();
     }
 
+    /** The same as for a request that has only this text. */
+    public static QueryFingerprint ofText(String user, String sql, boolean executes) {
+        return of(UserContext.newBuilder().setUserId(user).build(), executes, sql);
+    }
+
     private static Optional<QueryFingerprint> ofPlan(UserContext user, Plan plan) {
         // A client's sql() sends a command, which only analyses a query. An action then sends the query as a root.
         boolean analyses = plan.getCommand().hasSqlCommand();

@@ -1,9 +1,9 @@
 /**
- * Keeps a query that has crashed one gateway away from the others.
+ * Keeps a query from crashing one gateway after another.
  *
- * <p>A crash does not say which of the running queries caused it, so all of them become <em>suspects</em>. The other
- * gateways refuse a suspect, and the one that crashed gives it a <em>trial</em>: it runs it with nothing beside it. A
- * suspect that completes is free again. One that crashes the gateway in its trial is a <em>culprit</em>, which every
- * gateway refuses.
+ * <p>A crash does not say which of the running queries caused it, so all of them become <em>suspects</em>. The active
+ * gateway gives a suspect a <em>trial</em>: it runs it with nothing beside it, when no night is running and a standby is
+ * ready. A suspect that completes is free again. One that crashes the gateway in its trial is a <em>culprit</em>, which
+ * every gateway refuses.
  */
 package hypercube.gateway.quarantine;

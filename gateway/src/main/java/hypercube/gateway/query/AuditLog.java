@@ -1,9 +1,9 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.Json;
 import hypercube.gateway.access.User;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ import org.sparkproject.connect.protobuf.Message;
 
 /**
  * Who ran what on which version, as a line of JSON when the request arrives, one when a query starts, and one when it
- * ends. A query whose start cannot be logged does not run here, and its client is sent to another gateway.
+ * ends. A query whose start cannot be logged does not run here, and a standby is asked to take over.
  *
  * <p>A long text goes on in further lines, since padding could otherwise hide its end. An analyst's request that is too
  * long for that is refused.
@@ -45,6 +45,7 @@ public final class AuditLog {
     private final long longCharsPerHour;
     private final Map<String, Long> longCharsByAnalyst = new HashMap<>();
     private long hourStartNanos = System.nanoTime();
+    private volatile Runnable onRefusal = () -> {};
 
     /** @param withoutTokens takes out any token that a user has put into a request */
     AuditLog(String gateway, Optional<Path> file, UnaryOperator<String> withoutTokens) throws IOException {
@@ -109,7 +110,13 @@ public final class AuditLog {
         }
     }
 
-    private static CodedException unwritable(UncheckedIOException why) {
+    /** Sets what is done each time that a request is refused because the log cannot be written. */
+    void whenUnwritable(Runnable action) {
+        onRefusal = action;
+    }
+
+    private CodedException unwritable(UncheckedIOException why) {
+        onRefusal.run();
         return new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, why.getMessage() + ". Try another gateway.", why);
     }
 

@@ -8,13 +8,10 @@ public interface AvailableExecutors {
     /** Whether a query that starts now has all that it can expect to get. */
     boolean settled();
 
-    /** The machines of the whole cluster, whoever holds them. */
+    /** The machines that a query can expect, including those whose executors are still starting. */
     int machines();
 
     int cores();
-
-    /** Queries are about to come, so executors may be fetched already. */
-    default void expect() {}
 
     /** The driver's own process, in the embedded mode. */
     record Local(int cores) implements AvailableExecutors {

@@ -1,7 +1,7 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
-import hypercube.store.error.ErrorCode;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,6 +21,7 @@ public final class ClusterContact {
 
     private final Map<String, Integer> silentLooks = new TreeMap<>();
     private final Map<Runnable, Integer> requests = new ConcurrentHashMap<>();
+    private int looksUntilSteady;
 
     /** Notes an answer. A part is watched from its first. */
     synchronized void heard(String part) {
@@ -30,6 +31,7 @@ public final class ClusterContact {
     void look() {
         synchronized (this) {
             silentLooks.replaceAll((part, looks) -> Math.min(looks + 1, LOOKS_UNTIL_CUT_OFF));
+            looksUntilSteady = whyNotReady().isPresent() ? LOOKS : Math.max(0, looksUntilSteady - 1);
         }
         boolean isCutOff = whyCutOff().isPresent();
         for (Runnable giveUp : requests.keySet()) {
@@ -55,6 +57,11 @@ public final class ClusterContact {
 
     public Optional<String> whyNotReady() {
         return silentFor(LOOKS).map(part -> "it cannot reach " + part);
+    }
+
+    /** Whether the gateway has been ready for a whole patience. After an outage of all, the others are ready by then too. */
+    synchronized boolean isSteady() {
+        return looksUntilSteady == 0 && !silentLooks.isEmpty();
     }
 
     /** Throws what makes a client go to another gateway. */

@@ -1,15 +1,19 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.schedule.QueryDemand;
+import hypercube.core.schedule.QueryLease;
+import hypercube.core.schedule.UserLimits;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.access.User;
 import hypercube.spark.Hypercube;
 import hypercube.spark.QueryStats;
 import hypercube.spark.scope.PlanningLimit;
 import hypercube.spark.scope.ScopeHandle;
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.version.VersionPin;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,10 +24,13 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.math.NumberUtils;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
@@ -32,7 +39,6 @@ import org.apache.spark.util.CallSite;
 /** Takes one query through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
 public final class QueryLifecycle {
     private static final String JOB_GROUP = "hypercube-";
-    private static final String POOL = "spark.scheduler.pool";
     private static final long POLL_MILLIS = 20;
 
     /** The local properties that make a thread's jobs a query's. */
@@ -40,7 +46,6 @@ public final class QueryLifecycle {
             "spark.jobGroup.id",
             "spark.job.description",
             "spark.job.interruptOnCancel",
-            POOL,
             CallSite.SHORT_FORM(),
             CallSite.LONG_FORM(),
             ServerContext.CALLER);
@@ -53,7 +58,8 @@ public final class QueryLifecycle {
     /** A script is a query that may call others, and goes on as itself after each. */
     private final Map<String, String> outerProperties = new HashMap<>();
 
-    private Admission.Ticket ticket;
+    private QueryLease lease;
+    private Runnable leave = () -> {};
     private QueryStats stats;
     private ScopeHandle scope;
     private Optional<VersionPin> pin = Optional.empty();
@@ -63,6 +69,7 @@ public final class QueryLifecycle {
         this.query = new TrackedQuery(request, session.sessionUUID(), deadlineOf(session));
         this.session = session;
         this.spark = session.sparkContext();
+        query.limitTo(timeoutOf(session));
         serverContext.queries().add(query);
     }
 
@@ -125,21 +132,27 @@ public final class QueryLifecycle {
     public void admit() throws InterruptedException {
         QuerySubmission request = query.request();
         serverContext.requireToken(request.user(), request.action());
-        ticket = serverContext.admission().enter(request.user(), request.group());
-        int pool = awaitTurn();
+        serverContext.planning().leave(Thread.currentThread());
+        query.setAwaitsTurn(true);
+        awaitTurn();
         awaitWorkers();
+        query.setAwaitsTurn(false);
         serverContext.audit().started(query);
         JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
         // Spark would otherwise walk the stack to name each RDD and job, and find only the gateway's own code.
         spark.setLocalProperty(CallSite.SHORT_FORM(), request.action() + " " + request.id());
         spark.setLocalProperty(CallSite.LONG_FORM(), "");
-        spark.setLocalProperty(POOL, "share-" + pool);
+        Hypercube.propertiesOf(spark, lease).forEach((name, value) -> {
+            outerProperties.put(name, spark.getLocalProperty(name));
+            spark.setLocalProperty(name, value);
+        });
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);
         stats = Hypercube.watch(session, query::estimated, request.user().estimatedRows(), query::refuse);
         query.start(stats, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
+        noteIfRunaway(query, lease);
     }
 
     public void succeed() {
@@ -161,9 +174,31 @@ public final class QueryLifecycle {
         return why.exception(thrown);
     }
 
+    /** That of the batch which the session runs. */
     private static Optional<Instant> deadlineOf(SparkSession session) {
         long epochMillis = NumberUtils.toLong(session.conf().get(SessionSettingsGuard.DEADLINE, ""));
         return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
+    }
+
+    public static UserLimits limitsOf(User user, int mostWaiting) {
+        return new UserLimits(user.name(), user.queries(), user.mayDoAnything() ? Integer.MAX_VALUE : mostWaiting);
+    }
+
+    /** A session may shorten the gateway's limit, which holds as well. */
+    private static Duration timeoutOf(SparkSession session) {
+        var setting = GatewaySetting.QUERY_TIMEOUT;
+        String text = session.conf().get(setting.key(), setting.fallback());
+        try {
+            return setting.duration(new SparkConf(false).set(setting.key(), text));
+        } catch (NumberFormatException malformed) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "%s must be a time such as 90s or 10m, not '%s'.".formatted(setting.key(), text));
+        }
+    }
+
+    private static void noteIfRunaway(TrackedQuery query, QueryLease lease) {
+        lease.namedRunaway().thenRun(() -> query.note(TrackedQuery.RUNAWAY, true));
     }
 
     /**
@@ -176,20 +211,35 @@ public final class QueryLifecycle {
                         why -> spark.cancelJobGroup(jobGroup, why.exception().getMessage()));
     }
 
-    private int awaitTurn() throws InterruptedException {
-        CompletableFuture<Integer> turn = ticket.turn();
+    /** A query of a batch has had to wait already. */
+    private void awaitTurn() throws InterruptedException {
+        QuerySubmission request = query.request();
+        var limits = limitsOf(request.user(), GatewaySetting.ANALYST_WAITING.count(serverContext.conf()));
+        lease = request.turn()
+                .orElseGet(() -> serverContext
+                        .scheduler()
+                        .submit(QueryDemand.interactive(request.id(), limits, request.group())));
+        leave = request.turn().isPresent() ? () -> {} : lease::close;
+        CompletableFuture<Void> turn = lease.started();
         Duration wait = GatewaySetting.QUEUE_WAIT.duration(serverContext.conf());
         var moved = new CountDownLatch(1);
-        CompletableFuture.anyOf(turn, query.stopped()).thenRun(moved::countDown);
+        CompletableFuture.anyOf(turn, query.stopped()).whenComplete((result, refusal) -> moved.countDown());
         if (!moved.await(wait.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new CodedException(
                     ErrorCode.LIMIT_REACHED,
                     "The query waited %d s for its turn, behind %d running. Try later."
                             .formatted(
-                                    wait.toSeconds(), serverContext.admission().running()));
+                                    wait.toSeconds(),
+                                    serverContext.scheduler().status().runningQueries()));
         }
         query.failIfStopped();
-        return turn.join();
+        try {
+            turn.join();
+        } catch (CompletionException refusal) {
+            throw refusal.getCause() instanceof RejectedExecutionException tooMany
+                    ? new CodedException(ErrorCode.LIMIT_REACHED, tooMany.getMessage())
+                    : refusal;
+        }
     }
 
     /** The {@link ServerContext} stops every query if workers stay too few, which bounds this wait. */
@@ -210,9 +260,7 @@ public final class QueryLifecycle {
             query.end(outcome);
         } finally {
             serverContext.queries().retire(query);
-            if (ticket != null) {
-                ticket.close();
-            }
+            leave.run();
         }
         pin.ifPresent(VersionPin::close);
         serverContext.totals().add(query);

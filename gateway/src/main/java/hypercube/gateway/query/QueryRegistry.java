@@ -1,7 +1,7 @@
 package hypercube.gateway.query;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

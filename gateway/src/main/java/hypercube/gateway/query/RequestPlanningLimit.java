@@ -1,11 +1,12 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.quarantine.QueryFingerprint;
 import hypercube.spark.scope.PlanningLimit;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,7 +37,21 @@ public final class RequestPlanningLimit extends Rule<LogicalPlan> {
         if (OF_EXECUTION.get() == null && ConnectExecution.ownsThisThread()) {
             var execution = ConnectExecution.ofThisThread(spark);
             OF_EXECUTION.set(watch(execution.user(), () -> false, execution::fail));
+            ServerContext.current()
+                    .users()
+                    .flatMap(users -> users.named(execution.user()))
+                    .filter(user -> !user.mayDoAnything()
+                            && QueryFingerprint.of(execution.request()).isPresent())
+                    .ifPresent(analyst -> awaitTurn(analyst, execution));
         }
+    }
+
+    /** The calls that watch and cancel queries are no queries themselves, and so never wait. */
+    private static void awaitTurn(User analyst, ConnectExecution execution) {
+        PlanningTurns turns = ServerContext.current().planning();
+        Thread thread = Thread.currentThread();
+        execution.afterEnd(() -> turns.leave(thread));
+        turns.await(analyst);
     }
 
     /** @param answer tells the client why the request is about to be stopped */

@@ -21,7 +21,7 @@ final class RequestText {
 
     /** The calls with which a client follows a query or moves a file, many times a second. */
     private static final Pattern ROUTINE_CALL = Pattern.compile(
-            "CALL (gateway|status|session_state|fetch|upload|save|recall)\\((\\w+ => :\\w+(, )?){0,4}\\)");
+            "CALL (gateway|status|session_state|fetch|upload|save|recall|nights|night_requests|night_replies)\\((\\w+ => :\\w+(, )?){0,4}\\)");
 
     private static final Set<String> INCIDENTAL_FIELDS = Set.of(
             "common", "user_context", "client_observed_server_side_session_id", "client_type", "request_options");

@@ -1,6 +1,10 @@
 package hypercube.gateway.query;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.schedule.Scheduler;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.RequestToken;
@@ -9,21 +13,25 @@ import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
 import hypercube.gateway.internals.RunningJob;
 import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.leadership.Leadership;
+import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.result.FileTransferArea;
+import hypercube.spark.Hypercube;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.time.DurationFormatUtils;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -31,10 +39,18 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What all sessions of one driver share: the queue of queries, the users, the audit log, and the watchdog. */
+/** What all sessions of one driver share: the scheduler, the users, the audit log, and the watchdog. */
 public final class ServerContext {
     /** The session setting in which the server names whom it has authenticated. No analyst can change it. */
     public static final String CALLER = "spark.hypercube.gateway.caller";
+
+    /** Unless the operator sets a limit, it follows the cluster's cores and the gateway's heap from this number up. */
+    private static final int FEWEST_QUERIES = 64;
+
+    private static final long HEAP_BYTES_FOR_A_QUERY = 16 << 20;
+
+    private static final Set<String> QUERY_ACTIONS =
+            Set.of("query", "show", "draw", "run", "explain", "explain_analyze", "explain_batch");
 
     static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
 
@@ -45,11 +61,16 @@ public final class ServerContext {
 
     private final SparkContext spark;
     private final SparkConf conf;
-    private final Admission admission;
+    private final Scheduler scheduler;
+    private final PlanningTurns planning;
     private final AvailableExecutors workers;
+    private final Leadership leadership;
     private final Optional<UserRegistry> users;
     private final AuditLog audit;
+    private final Optional<Quarantine> quarantine;
     private final QueryRegistry queries = new QueryRegistry();
+    private final Set<SparkSession> forwardedSessions =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
     private final QueryCounters totals = new QueryCounters();
     private final ClusterContact contact = new ClusterContact();
 
@@ -67,23 +88,40 @@ public final class ServerContext {
         void run() throws IOException;
     }
 
-    private ServerContext(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users)
+    private ServerContext(
+            SparkContext spark, Leadership leadership, AvailableExecutors workers, Optional<UserRegistry> users)
             throws IOException {
         this.spark = spark;
         this.conf = spark.getConf();
+        this.leadership = leadership;
         this.workers = workers;
         this.users = users;
-        admission = new Admission(GatewaySetting.QUERIES.count(conf), GatewaySetting.ANALYST_WAITING.count(conf));
+        scheduler = Hypercube.scheduler(spark);
+        planning =
+                new PlanningTurns(GatewaySetting.ANALYST_WAITING.count(conf), GatewaySetting.QUEUE_WAIT.duration(conf));
+        Optional<Integer> limit = GatewaySetting.QUERIES.find(conf).map(Integer::valueOf);
+        int fitting = (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_QUERY);
+        scheduler.limitQueries(limit.orElse(FEWEST_QUERIES), limit.orElse(fitting));
         audit = new AuditLog(
                 GatewaySetting.NAME.text(conf),
                 GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local),
                 text -> users.map(known -> known.withoutTokens(text)).orElse(text));
+        audit.whenUnwritable(leadership::offerLead);
+        quarantine = GatewaySetting.QUARANTINE_FOLDER
+                .find(conf)
+                .map(folder -> new Quarantine(conf, LocationParser.local(folder), this::stopTrial));
+    }
+
+    /** For a driver that has no other gateway beside it. */
+    public static ServerContext open(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users) {
+        return open(spark, Leadership.sole(), workers, users);
     }
 
     /** @param users none if every client is trusted as an operator */
-    public static ServerContext open(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users) {
+    public static ServerContext open(
+            SparkContext spark, Leadership leadership, AvailableExecutors workers, Optional<UserRegistry> users) {
         try {
-            var serverContext = new ServerContext(spark, workers, users);
+            var serverContext = new ServerContext(spark, leadership, workers, users);
             serverContext.every(Duration.ofMillis(500), serverContext::stopOverdue);
             serverContext.every(
                     Duration.ofHours(1), () -> serverContext.transferArea().sweep());
@@ -148,8 +186,16 @@ public final class ServerContext {
         return conf;
     }
 
-    public Admission admission() {
-        return admission;
+    public Scheduler scheduler() {
+        return scheduler;
+    }
+
+    public PlanningTurns planning() {
+        return planning;
+    }
+
+    public Leadership leadership() {
+        return leadership;
     }
 
     public AvailableExecutors workers() {
@@ -164,12 +210,34 @@ public final class ServerContext {
         return audit;
     }
 
+    public Optional<Quarantine> quarantine() {
+        return quarantine;
+    }
+
+    /** Whether this standby reaches the cluster and can write its audit log, which it shows by writing a line. */
+    public boolean canTakeOver() {
+        if (!contact.isSteady()) {
+            return false;
+        }
+        try {
+            audit.starting("", "takeover");
+            return true;
+        } catch (CodedException unwritable) {
+            return false;
+        }
+    }
+
     public ClusterContact contact() {
         return contact;
     }
 
     public QueryRegistry queries() {
         return queries;
+    }
+
+    /** The sessions whose calls come through a standby. */
+    public Set<SparkSession> forwardedSessions() {
+        return forwardedSessions;
     }
 
     public QueryCounters totals() {
@@ -184,7 +252,7 @@ public final class ServerContext {
         return new FileTransferArea(folder(conf, "spool"));
     }
 
-    boolean enoughWorkers() {
+    public boolean enoughWorkers() {
         return workers.held() >= GatewaySetting.MIN_WORKERS.count(conf);
     }
 
@@ -208,6 +276,7 @@ public final class ServerContext {
         Duration workerWait = GatewaySetting.WORKER_WAIT.duration(conf);
         Duration timeout = GatewaySetting.QUERY_TIMEOUT.duration(conf);
         Optional<CodedFailure> cutOff = contact.whyCutOff();
+        cutOff.ifPresent(why -> leadership.offerLead());
         for (TrackedQuery query : queries.live()) {
             String user = query.request().user().name();
             if (cutOff.isPresent()) {
@@ -215,7 +284,7 @@ public final class ServerContext {
             } else if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
                 query.stop(
                         ErrorCode.TOO_FEW_WORKERS,
-                        "After %d s this gateway has %d workers and needs %d: the others are down, or busy at another gateway. Try later."
+                        "After %d s this gateway has %d workers and needs %d: the others are down. Try later."
                                 .formatted(
                                         workerWait.toSeconds(),
                                         workers.held(),
@@ -223,10 +292,24 @@ public final class ServerContext {
             } else if (query.elapsed().compareTo(timeout) > 0) {
                 query.stop(
                         ErrorCode.CANCELLED, "The query ran longer than " + GatewaySetting.QUERY_TIMEOUT.key() + ".");
+            } else if (query.hasTimedOut()) {
+                query.note(TrackedQuery.RUNAWAY, true);
+                query.stop(
+                        ErrorCode.CANCELLED,
+                        "The query ran longer than its timeout of %s. Narrow its joins, or give it more time."
+                                .formatted(DurationFormatUtils.formatDurationWords(
+                                        query.timeout().toMillis(), true, true)));
             } else if (!stillHas(user, query.token())) {
                 query.stop(ErrorCode.BAD_CREDENTIALS, lostToken(user));
             }
         }
+    }
+
+    /** Nothing runs beside a suspect's trial but loads and other changes, which the quarantine does not hold back. */
+    private void stopTrial(CodedException why) {
+        queries.live().stream()
+                .filter(query -> QUERY_ACTIONS.contains(query.request().action()))
+                .forEach(query -> query.stop(why.code(), why.reason()));
     }
 
     private boolean stillHas(String user, RequestToken token) {

@@ -1,7 +1,7 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.RunningJob;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,7 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.ErrorCode;
+import hypercube.core.report.OperatorReport;
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
@@ -7,9 +9,9 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.internals.RunningJob;
 import hypercube.spark.QueryStats;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,10 +45,19 @@ public final class TrackedQuery {
         }
     }
 
+    /** The report's field that is true if the query has timed out, or has long been held to its share of the cores. */
+    public static final String RUNAWAY = "runaway";
+
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(15);
     private static final Duration LONGEST_TIDYING = Duration.ofMinutes(1);
     private static final QueryReport NO_JOIN = new QueryReport(
-            new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0, ReductionReport.NONE);
+            new QueryEstimate(List.of(), List.of(), List.of()),
+            List.of(),
+            0,
+            0,
+            0,
+            ReductionReport.NONE,
+            OperatorReport.NONE);
 
     private final QuerySubmission request;
     private final String session;
@@ -68,6 +79,11 @@ public final class TrackedQuery {
     private volatile long firstEstimatedRows;
     private volatile CodedFailure failure;
     private volatile boolean isOfNight;
+    private volatile boolean awaitsTurn;
+    private volatile Duration timeout = ChronoUnit.FOREVER.getDuration();
+
+    /** The time that counts towards the timeout, as it was when {@link #hasTimedOut} last looked. */
+    private long ranNanos, lookedNanos = arrivedNanos;
 
     /**
      * How many estimates have been made, sent to a client, and taken by one. They are guarded by this, which is never
@@ -108,6 +124,26 @@ public final class TrackedQuery {
 
     public Duration elapsed() {
         return took != null ? took : Duration.ofNanos(System.nanoTime() - arrivedNanos);
+    }
+
+    Duration timeout() {
+        return timeout;
+    }
+
+    void limitTo(Duration timeout) {
+        this.timeout = timeout;
+    }
+
+    void setAwaitsTurn(boolean awaitsTurn) {
+        this.awaitsTurn = awaitsTurn;
+    }
+
+    /** To be asked regularly, by one thread at a time. Waiting for workers, a layout or other queries does not count. */
+    boolean hasTimedOut() {
+        long now = System.nanoTime();
+        ranNanos += awaitsTurn || isHeldBack() ? 0 : now - lookedNanos;
+        lookedNanos = now;
+        return Duration.ofNanos(ranNanos).compareTo(timeout) > 0;
     }
 
     /** Says that an operator runs it for an analyst, as a night does. */

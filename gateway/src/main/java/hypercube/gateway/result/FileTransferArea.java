@@ -1,9 +1,9 @@
 package hypercube.gateway.result;
 
 import com.google.common.hash.Hashing;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.input.ReadErrorClassifier;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -30,7 +30,7 @@ public record FileTransferArea(Path root) {
         return new Path(folder(user, id), UUID.randomUUID().toString());
     }
 
-    public void keep(String user, String id, ParquetResult result) throws IOException {
+    public void keep(String user, String id, ResultFiles result) throws IOException {
         for (int i = 0; i < result.parts().size(); i++) {
             GatewayFiles.of(root).delete(part(user, id, i), false);
             GatewayFiles.rename(result.parts().get(i), part(user, id, i));

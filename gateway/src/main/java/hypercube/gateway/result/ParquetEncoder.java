@@ -28,6 +28,7 @@ final class ParquetEncoder {
         conf.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
         long count = 0;
         try (var writer = new RowWriterBuilder(new FSDataOutputStream(out, null))
+                .withoutDictionariesForLongs(schema)
                 .withConf(conf)
                 .withCompressionCodec(CompressionCodecName.SNAPPY)
                 .withRowGroupSize(ROW_GROUP_BYTES)

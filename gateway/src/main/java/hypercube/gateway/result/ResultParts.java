@@ -1,21 +1,21 @@
 package hypercube.gateway.result;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The Parquet files of a result's folder. Its report gives the length of each, as its writer counted it. */
+/** The files of a result's folder. Its report gives the length of each, as its writer counted it. */
 public final class ResultParts {
     public static final String LENGTHS = "part_bytes";
 
     private ResultParts() {}
 
-    public static String name(int index) {
-        return "part-%05d.parquet".formatted(index);
+    public static String name(JsonNode report, int index) {
+        return "part-%05d.%s".formatted(index, ResultFormat.in(report).extension());
     }
 
     /**
@@ -25,7 +25,7 @@ public final class ResultParts {
      */
     public static void requireWhole(JsonNode report, Map<String, Long> found) {
         var expected = new TreeMap<String, Long>();
-        report.path(LENGTHS).forEach(length -> expected.put(name(expected.size()), length.asLong()));
+        report.path(LENGTHS).forEach(length -> expected.put(name(report, expected.size()), length.asLong()));
         var names = new TreeSet<>(expected.keySet());
         names.addAll(found.keySet());
         for (String name : names) {

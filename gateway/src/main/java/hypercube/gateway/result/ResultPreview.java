@@ -1,5 +1,7 @@
 package hypercube.gateway.result;
 
+import com.esotericsoftware.kryo.DefaultSerializer;
+import com.esotericsoftware.kryo.serializers.JavaSerializer;
 import hypercube.gateway.internals.CollectJob;
 import hypercube.spark.codegen.PackedRows;
 import java.io.Serializable;
@@ -11,6 +13,7 @@ import org.apache.spark.sql.types.StructType;
 
 /** The first rows of a result, and how many it has in all. */
 public record ResultPreview(List<InternalRow> first, long rows) {
+    @DefaultSerializer(JavaSerializer.class) // A site may use Kryo, which cannot write a record.
     private record TaskPreview(PackedRows first, long rows) implements Serializable {}
 
     public static ResultPreview of(Dataset<?> query, int maxRows) {

@@ -1,12 +1,16 @@
 package hypercube.gateway.result;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.store.disk.LocationParser;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,20 +22,36 @@ import org.apache.hadoop.fs.Path;
  * A result's folder, which appears whole or not at all.
  *
  * <p>It is put together in a hidden folder beside it and then renamed. Tasks never write into what is renamed, so one
- * that wakes up late cannot add to a published result.
+ * that wakes up late cannot add to a published result. In an object store, an {@link ObjectStoreCommit} stands for the rename.
  */
 public final class ResultPublisher implements AutoCloseable {
-    private static final String REPORT = "_report.json";
+    static final String REPORT = "_report.json";
     private static final int MAX_REPORT_BYTES = 64 << 20;
 
     private final Path target;
     private final Path drafts;
     private final Path mine;
     private final Path draft;
+    private final LastRename lastRename;
     private boolean published;
 
+    /** In an object store the draft may have been chosen although publishing failed, and the next publisher then needs it. */
+    private boolean isInDoubt;
+
+    /** Gives the whole draft its name, as {@link GatewayFiles#rename} does. */
+    public interface LastRename {
+        void rename(Path draft, Path target) throws IOException;
+    }
+
     public ResultPublisher(Path target) throws IOException {
+        this(target, GatewayFiles::rename);
+    }
+
+    public ResultPublisher(Path target, LastRename lastRename) throws IOException {
         if (target.isRoot() || GatewayFiles.of(target).exists(target)) {
+            if (LocationParser.isObjectStore(target)) {
+                new ObjectStoreCommit(target).recover();
+            }
             throw taken(target);
         }
         for (Path folder = target; folder != null; folder = folder.getParent()) {
@@ -43,6 +63,7 @@ public final class ResultPublisher implements AutoCloseable {
             }
         }
         this.target = target;
+        this.lastRename = lastRename;
         this.drafts = new Path(target.getParent(), "." + target.getName() + ".drafts");
         this.mine = new Path(drafts, UUID.randomUUID().toString());
         this.draft = new Path(mine, "result");
@@ -52,26 +73,31 @@ public final class ResultPublisher implements AutoCloseable {
         return new Path(mine, "attempts");
     }
 
-    public void publish(ParquetResult result, String report) throws IOException {
-        GatewayFiles.write(part(draft, 0), result.head());
+    public void publish(ResultFiles result, String report) throws IOException {
+        JsonNode described = Json.read(report, JsonNode.class);
+        GatewayFiles.write(part(draft, described, 0), result.head());
         for (int i = 0; i < result.parts().size(); i++) {
-            GatewayFiles.rename(result.parts().get(i), part(draft, i + 1));
+            GatewayFiles.rename(result.parts().get(i), part(draft, described, i + 1));
         }
-        publishDraft(report, report);
+        publishDraft(report, described);
     }
 
     /** Publishes the rows of a published result again. It fails unless its first file and {@code parts} more are all of it. */
     public void publishCopy(Path original, int parts, String report) throws IOException {
-        for (int i = 0; i <= parts; i++) {
-            GatewayFiles.copy(part(original, i), part(draft, i));
-        }
         byte[] originalReport = GatewayFiles.read(new Path(original, REPORT), 0, MAX_REPORT_BYTES);
-        publishDraft(report, new String(originalReport, StandardCharsets.UTF_8));
+        JsonNode described = Json.read(new String(originalReport, StandardCharsets.UTF_8), JsonNode.class);
+        for (int i = 0; i <= parts; i++) {
+            GatewayFiles.copy(part(original, described, i), part(draft, described, i));
+        }
+        publishDraft(report, described);
     }
 
     /** Once the target exists no other staging folder can win, so those that crashed gateways left behind go too. */
     @Override
     public void close() {
+        if (isInDoubt) {
+            return;
+        }
         try {
             GatewayFiles.of(drafts).delete(published ? drafts : mine, true);
             GatewayFiles.of(drafts).delete(drafts, false);
@@ -81,16 +107,19 @@ public final class ResultPublisher implements AutoCloseable {
     }
 
     /** @param reportOfTheRun tells which files the draft must have */
-    private void publishDraft(String report, String reportOfTheRun) throws IOException {
+    private void publishDraft(String report, JsonNode reportOfTheRun) throws IOException {
         GatewayFiles.write(new Path(draft, REPORT), report.getBytes(StandardCharsets.UTF_8));
-        ResultParts.requireWhole(
-                Json.read(reportOfTheRun, JsonNode.class),
-                Stream.of(GatewayFiles.of(draft)
-                                .listStatus(draft, file -> !file.getName().equals(REPORT)))
-                        .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen)));
+        Map<String, Long> found = Stream.of(GatewayFiles.of(draft)
+                        .listStatus(draft, file -> !file.getName().equals(REPORT)))
+                .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen));
+        ResultParts.requireWhole(reportOfTheRun, found);
+        if (LocationParser.isObjectStore(target)) {
+            commit(new TreeSet<>(found.keySet()));
+            return;
+        }
         GatewayFiles.syncFolders(draft);
         try {
-            GatewayFiles.rename(draft, target);
+            lastRename.rename(draft, target);
         } catch (FileAlreadyExistsException e) {
             throw taken(target);
         }
@@ -98,8 +127,18 @@ public final class ResultPublisher implements AutoCloseable {
         GatewayFiles.syncFolders(target);
     }
 
-    private static Path part(Path folder, int index) {
-        return new Path(folder, ResultParts.name(index));
+    private void commit(SortedSet<String> parts) throws IOException {
+        isInDoubt = true;
+        boolean isChosen = new ObjectStoreCommit(target).publish(draft, parts);
+        isInDoubt = false;
+        published = true;
+        if (!isChosen) {
+            throw taken(target);
+        }
+    }
+
+    private static Path part(Path folder, JsonNode report, int index) {
+        return new Path(folder, ResultParts.name(report, index));
     }
 
     private static CodedException taken(Path target) {

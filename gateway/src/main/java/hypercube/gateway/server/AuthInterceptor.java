@@ -1,18 +1,19 @@
 package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.RateLimiter;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.User;
+import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
 import hypercube.gateway.sql.PositionalParameters;
 import hypercube.store.catalog.VersionScope;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -64,7 +65,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        if (!passes(call, headers, user -> {})) {
+        if (!knowsCaller(call, headers)) {
             return new ServerCall.Listener<>() {};
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
@@ -89,7 +90,27 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             /** This is where Spark begins to handle the request. Its session may have been released since it came. */
             @Override
             public void onHalfClose() {
-                if (!refused && passes(call, headers, user -> openSessionOf(accepted, user, tokenIn(headers)))) {
+                try {
+                    handle();
+                } finally {
+                    if (accepted instanceof AnalyzePlanRequest) {
+                        serverContext.planning().leave(Thread.currentThread());
+                    }
+                }
+            }
+
+            private void open(Optional<User> user) {
+                openSessionOf(accepted, user, tokenIn(headers));
+                if (accepted != null && headers.containsKey(ConnectService.FORWARDED_TO)) {
+                    noteForwarding(sessionOf(accepted));
+                }
+                if (accepted instanceof AnalyzePlanRequest) {
+                    user.ifPresent(serverContext.planning()::await);
+                }
+            }
+
+            private void handle() {
+                if (!refused && passes(call, headers, this::open)) {
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     String caller = accepted == null ? "" : sessionOf(accepted).user();
                     Runnable handler = super::onHalfClose;
@@ -104,6 +125,11 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
                 }
             }
         };
+    }
+
+    /** Refuses the call unless its token is good. */
+    boolean knowsCaller(ServerCall<?, ?> call, Metadata headers) {
+        return passes(call, headers, user -> {});
     }
 
     /**
@@ -188,7 +214,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         Context.current().addListener(listener, Runnable::run);
     }
 
-    private static ConnectSession sessionOf(Message request) {
+    static ConnectSession sessionOf(Message request) {
         var type = request.getDescriptorForType();
         return new ConnectSession(
                 ((UserContext) request.getField(type.findFieldByName("user_context"))).getUserId(),
@@ -213,6 +239,12 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             throw refusal;
         } catch (Exception closedOrMalformed) {
             // Spark is about to find the same, and says so in the words that its clients act on.
+        }
+    }
+
+    private void noteForwarding(ConnectSession session) {
+        if (session.isOpen()) {
+            serverContext.forwardedSessions().add(session.open());
         }
     }
 
@@ -252,6 +284,6 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             case OUTCOME_UNKNOWN -> Status.ABORTED;
             default -> Status.RESOURCE_EXHAUSTED;
         };
-        call.close(status.withDescription(why.getMessage()), new Metadata());
+        call.close(status.withDescription(why.getMessage()).withCause(why), new Metadata());
     }
 }

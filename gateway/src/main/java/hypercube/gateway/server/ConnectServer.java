@@ -3,16 +3,17 @@ package hypercube.gateway.server;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.connections.HalfOpenConnectionReaper;
 import hypercube.gateway.internals.ConnectService;
-import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.disk.LocationParser;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.sparkproject.connect.grpc.InsecureChannelCredentials;
 import org.sparkproject.connect.grpc.Server;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
@@ -21,15 +22,12 @@ final class ConnectServer {
     private static final int MAX_REQUEST_BYTES = 128 << 20;
     private static final int PING_SECONDS = 30;
 
-    /**
-     * A client that has been cut off goes on at another gateway, and waits there for the executors that its query still
-     * holds here. So this and the wait for the ping's answer must be well within that wait for workers.
-     */
+    /** A client that has been cut off may send its query again through a standby, so the first should not run for long. */
     private static final int SECONDS_UNTIL_PING = 10;
 
     private ConnectServer() {}
 
-    static Server start(SparkContext spark, ServerContext serverContext) throws IOException {
+    static Server start(SparkContext spark, ServerContext serverContext) throws IOException, GeneralSecurityException {
         SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var departures = new DepartureWatcher();
@@ -41,18 +39,28 @@ final class ConnectServer {
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addTransportFilter(departures)
                 .addService(ConnectService.start(spark));
-        GatewaySetting.QUARANTINE_FOLDER
-                .find(conf)
-                .ifPresent(folder -> server.intercept(
-                        new QuarantineInterceptor(new Quarantine(conf, LocationParser.local(folder)))));
+        // Spark's failures are kept by a session, whose user is known only after authentication.
+        server.intercept(new ErrorCodeInterceptor(spark));
+        serverContext.quarantine().ifPresent(quarantine -> server.intercept(new QuarantineInterceptor(quarantine)));
         GatewaySetting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = ServerContext.folder(conf, "callers/" + GatewaySetting.NAME.text(conf));
             new HalfOpenConnectionReaper(address, LocationParser.local(folder), copy, Duration.ofSeconds(PING_SECONDS))
                     .watch(server);
         });
         // The last to be added is the first to be passed, so unauthenticated clients are never logged.
-        server.intercept(new AuthInterceptor(serverContext, spark, departures));
+        var authentication = new AuthInterceptor(serverContext, spark, departures);
+        server.intercept(authentication);
         server.intercept(new CutOffInterceptor(serverContext.contact()));
+        var standby = new StandbyInterceptor(
+                serverContext.leadership(),
+                authentication,
+                serverContext.users().isPresent()
+                        ? SecuritySettings.trustOwnCertificate(conf)
+                        : InsecureChannelCredentials.create(),
+                GatewaySetting.WORKER_WAIT.duration(conf));
+        server.addTransportFilter(standby).intercept(standby);
+        // This one is for the other interceptors' refusals.
+        server.intercept(new ErrorCodeInterceptor(spark));
         if (serverContext.users().isPresent()) {
             server.useTransportSecurity(
                     new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));

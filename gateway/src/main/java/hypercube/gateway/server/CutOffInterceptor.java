@@ -1,8 +1,8 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.query.ClusterContact;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import org.sparkproject.connect.grpc.Context;
 import org.sparkproject.connect.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.sparkproject.connect.grpc.Metadata;

@@ -1,21 +1,26 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.GatewayExitCode;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.UserRegistry;
-import hypercube.gateway.executors.ExecutorPool;
 import hypercube.gateway.internals.WebTab;
+import hypercube.gateway.leadership.Election;
+import hypercube.gateway.leadership.Leadership;
 import hypercube.gateway.page.RecentQueries;
 import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
+import hypercube.gateway.sql.GatewayNights;
 import hypercube.gateway.watchdog.Watchdog;
+import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.store.error.CodedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkConf;
@@ -49,7 +54,7 @@ public final class GatewayServer {
     private static SparkContext start(SparkConf conf) throws Exception {
         Optional<String> adminToken = SecuritySettings.apply(conf);
         DriverSettings.addTo(ServerSettings.addTo(KerberosLogin.addTo(conf)));
-        var pool = new ExecutorPool(conf);
+        Election.prepare(conf);
 
         SparkContext spark = SparkSession.builder()
                 .config(conf.setIfMissing("spark.app.name", "hypercube"))
@@ -64,29 +69,51 @@ public final class GatewayServer {
                 })
                 .getOrCreate()
                 .sparkContext();
+        Optional<Election> election = Election.of(spark);
+        Leadership leadership = election.map(Election::leadership).orElseGet(Leadership::sole);
+        // That frees the executors and ends every session. The supervisor starts a new process, which stands by.
+        leadership.whenDeposed(() -> Runtime.getRuntime().halt(GatewayExitCode.STOPPED));
+        var executors = new ClusterExecutors(spark);
         ServerContext serverContext = ServerContext.open(
                 spark,
-                spark.isLocal() ? new AvailableExecutors.Local(spark.defaultParallelism()) : pool,
+                leadership,
+                spark.isLocal() ? new AvailableExecutors.Local(spark.defaultParallelism()) : executors,
                 adminToken.map(token -> new UserRegistry(ServerContext.folder(conf, "users"), token)));
         if (!spark.isLocal()) {
-            pool.start(spark, serverContext);
+            leadership.whenActive(epoch -> executors.acquire());
+        }
+        Runnable stand = () -> election.ifPresent(joined -> joined.start(spark, serverContext::canTakeOver));
+        boolean isPreferred = Boolean.parseBoolean(GatewaySetting.PREFERRED.text(conf));
+        if (isPreferred) {
+            stand.run();
         }
         WebTab.attach(spark, () -> RecentQueries.html(serverContext.queries().all()));
+        GatewayNights.serve(serverContext, SparkSession.active());
         ConnectServer.start(spark, serverContext);
         var watchdog = Watchdog.start(spark, serverContext);
         var warm = new AtomicBoolean();
-        StatusServer.start(serverContext, pool::demand, () -> {
+        var store = new CompletableFuture<Store>();
+        StatusServer.start(serverContext, new StoreMetrics(store), () -> {
             if (!warm.get()) {
                 return Optional.of("it is opening the store");
-            } else if (!spark.isLocal() && pool.awaitsFirstExecutor()) {
+            } else if (leadership.leader().isEmpty()) {
+                return Optional.of("ZooKeeper has not said which gateway is active");
+            } else if (!spark.isLocal() && leadership.isActive() && !executors.hasHadAny()) {
                 return Optional.of("no executor has started yet");
             }
             return serverContext.contact().whyNotReady().or(watchdog::whyNotReady);
         });
         SparkSession session = SparkSession.active().newSession();
         warmUp(session);
-        serverContext.watchContact(VersionCatalog.of(session).store()::requireReachable);
+        if (!isPreferred) {
+            stand.run();
+        }
+        store.complete(VersionCatalog.of(session).store());
+        serverContext.watchContact(store.join()::requireReachable);
         warm.set(true);
+        if (!leadership.isActive()) {
+            new PlannerWarmUp(session, () -> !leadership.isActive()).start();
+        }
         return spark;
     }
 

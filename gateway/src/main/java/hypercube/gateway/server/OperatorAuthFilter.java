@@ -1,7 +1,7 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.query.ServerContext;
-import hypercube.store.error.CodedException;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpFilter;

@@ -1,9 +1,9 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.quarantine.QueryFingerprint;
-import hypercube.store.error.CodedException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.sparkproject.connect.grpc.Context;

@@ -1,19 +1,20 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.AnalysedPlanGuard;
 import hypercube.gateway.access.FunctionGuard;
 import hypercube.gateway.access.TypeGuard;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -21,6 +22,9 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.sparkproject.connect.grpc.ChannelCredentials;
+import org.sparkproject.connect.grpc.TlsChannelCredentials;
+import org.sparkproject.connect.grpc.util.AdvancedTlsX509TrustManager;
 import org.sparkproject.connect.grpc.util.CertificateUtils;
 import scala.runtime.BoxedUnit;
 
@@ -83,6 +87,20 @@ final class SecuritySettings {
         } catch (CodedException refusal) {
             throw serverContext.audit().refused(caller, "sql", refusal);
         }
+    }
+
+    /**
+     * How a standby knows the active gateway, to which it sends its clients' tokens: by the certificate that all gateways
+     * share, whichever names are in it.
+     */
+    static ChannelCredentials trustOwnCertificate(SparkConf conf) throws IOException, GeneralSecurityException {
+        var trust = AdvancedTlsX509TrustManager.newBuilder()
+                .setVerification(AdvancedTlsX509TrustManager.Verification.CERTIFICATE_ONLY_VERIFICATION)
+                .build();
+        try (var chain = Files.newInputStream(LocationParser.local(GatewaySetting.TLS_CERTIFICATE.text(conf)))) {
+            trust.updateTrustCredentials(Arrays.copyOf(CertificateUtils.getX509Certificates(chain), 1));
+        }
+        return TlsChannelCredentials.newBuilder().trustManager(trust).build();
     }
 
     private static CodedException refusal(String what) {

@@ -1,9 +1,11 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.GatewaySetting;
+import hypercube.spark.GroupLimitsExtension;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SafeSettings;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.spark.foreign.ForeignTablesExtension;
 import hypercube.spark.limits.GreedyTaskPlugin;
 import hypercube.spark.limits.ValueLimitsExtension;
 import hypercube.store.catalog.OneVersionExtension;
@@ -90,7 +92,9 @@ public final class DriverSettings {
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
         String ours = Stream.of(
+                        ForeignTablesExtension.class,
                         OneVersionExtension.class,
+                        GroupLimitsExtension.class,
                         HypercubeExtension.class,
                         SparkFixesExtension.class,
                         ValueLimitsExtension.class,

@@ -6,14 +6,16 @@ import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.core.report.BatchPlan;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.spark.Hypercube;
+import hypercube.spark.foreign.ForeignTables;
 import hypercube.spark.scope.PlanningLimit;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,10 +56,15 @@ final class ExplainBatchProcedure {
         var texts = textsByName(call);
         return call.tracked(
                 "the plan of %,d queries".formatted(texts.size()),
-                run -> run.onOneVersion(() -> new ExplainBatchProcedure(call, run).explain(texts)));
+                run -> run.onOneVersion(() -> {
+                    Closeable pins = ForeignTables.pin(call.session());
+                    try (pins) {
+                        return new ExplainBatchProcedure(call, run).explain(texts);
+                    }
+                }));
     }
 
-    private static Map<String, String> textsByName(ProcedureCall call) {
+    static Map<String, String> textsByName(ProcedureCall call) {
         var malformed = call.bad("queries", "must be a JSON object from each query's name to its SQL");
         try {
             JsonNode given = Json.read(call.text("queries"), JsonNode.class);
@@ -102,7 +109,8 @@ final class ExplainBatchProcedure {
     }
 
     private Object analyse(String name, String sql) {
-        Dataset<Row> query = QueryAnalyzer.analyseForBatch(call, sql);
+        Dataset<Row> query =
+                QueryAnalyzer.analyseForBatch(call, name.substring(0, Math.max(0, name.indexOf('/'))), sql);
         queries.put(name, query);
         return query;
     }

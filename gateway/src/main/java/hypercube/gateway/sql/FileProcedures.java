@@ -10,10 +10,10 @@ import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.result.ResultPublisher;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -109,7 +109,7 @@ final class FileProcedures {
         Path original = call.place("original");
         Path out = call.place("out");
         call.serverContext().audit().starting(call.user().name(), "copy_result");
-        try (var publisher = new ResultPublisher(out)) {
+        try (var publisher = new ResultPublisher(out, call.grant().lastRename())) {
             publisher.publishCopy(original, (int) call.number("parts", 0, 0, Integer.MAX_VALUE), call.text("report"));
         }
         call.serverContext()

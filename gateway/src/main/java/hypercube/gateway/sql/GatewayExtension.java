@@ -10,6 +10,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
+        extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
         SessionCatalogGuard.refuseAllButViews(extensions);

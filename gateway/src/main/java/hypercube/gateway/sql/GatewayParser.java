@@ -1,24 +1,32 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.fixes.PastedParameter;
-import hypercube.store.error.CodedException;
+import hypercube.store.catalog.VersionCatalog;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.function.FailableFunction;
 import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.analysis.NameParameterizedQuery$;
+import org.apache.spark.sql.catalyst.analysis.ResolvedProcedure;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.parser.NamedParameterContext;
 import org.apache.spark.sql.catalyst.parser.ParameterContext;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.catalyst.parser.ParserInterface;
+import org.apache.spark.sql.catalyst.parser.PositionalParameterContext;
+import org.apache.spark.sql.catalyst.plans.logical.Call;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
@@ -26,24 +34,48 @@ import scala.collection.immutable.List$;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Seq;
 
-/** Spark's own parser, with what it makes checked on its way out, and {@code EXPLAIN ANALYZE} as a call. */
+/**
+ * Spark's own parser, with what it makes checked on its way out, {@code EXPLAIN ANALYZE} and changes to the store
+ * as calls, and a {@link SinceClause}.
+ */
 record GatewayParser(SparkSession session, ParserInterface spark) implements ParserInterface {
-    private static final Pattern EXPLAIN_ANALYZE = Pattern.compile("(?i)\\s*+EXPLAIN\\s++ANALYZE\\s");
+    static final Pattern EXPLAIN_ANALYZE = Pattern.compile("(?i)\\s*+EXPLAIN\\s++ANALYZE\\s");
     private static final Pattern CALL = Pattern.compile("(?i)\\s*+CALL\\s");
+
+    /** Empty unless the statement changes a table or a view of the store. */
+    static Optional<ChangeStatement> changeIn(LogicalPlan parsed) {
+        if (parsed instanceof Call call
+                && call.procedure() instanceof ResolvedProcedure resolved
+                && resolved.procedure() instanceof Procedure procedure
+                && procedure.body() instanceof ChangeProcedures.CarryOut body) {
+            return Optional.of(body.statement());
+        }
+        return Optional.empty();
+    }
 
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
         Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
-        return explain.lookingAt()
-                ? explainAnalyze(sql.substring(explain.end()))
-                : statement(limited().parsePlan(withVariables(sql)));
+        if (explain.lookingAt()) {
+            return explainAnalyze(sql.substring(explain.end()));
+        }
+        Map<String, Expression> parameters = SessionParameters.of(session, sql);
+        return parameters.isEmpty() || CALL.matcher(sql).lookingAt()
+                ? statement(sql, limited()::parsePlan)
+                : parsePlanWithParameters(sql, new NamedParameterContext(parameters));
     }
 
     /** Spark would print a call's arguments into its text, queries and files' bytes among them, and parse it again. */
     @Override
     public LogicalPlan parsePlanWithParameters(String sql, ParameterContext context) throws ParseException {
+        // PySpark without Connect sends an empty list where there are no parameters.
+        if (context instanceof PositionalParameterContext list && list.params().isEmpty()) {
+            return parsePlan(sql);
+        }
         if (context instanceof NamedParameterContext named) {
-            if (named.params().isEmpty() && EXPLAIN_ANALYZE.matcher(sql).lookingAt()) {
+            if (named.params().isEmpty()
+                    && (EXPLAIN_ANALYZE.matcher(sql).lookingAt()
+                            || SessionParameters.of(session, sql).nonEmpty())) {
                 return parsePlan(sql);
             }
             if (named.params().nonEmpty() && CALL.matcher(sql).lookingAt()) {
@@ -51,9 +83,8 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             }
         }
         ParameterGuard.check(context);
-        return statement(limited()
-                .parsePlanWithParameters(
-                        withVariables(sql), PastedParameter.allIn(PositionalParameters.inOrder(context))));
+        ParameterContext pasted = PastedParameter.allIn(PositionalParameters.inOrder(context));
+        return statement(sql, text -> limited().parsePlanWithParameters(text, pasted));
     }
 
     @Override
@@ -112,17 +143,39 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 new Map.Map1<String, Expression>("sql", Literal.create(query, DataTypes.StringType)));
     }
 
-    private LogicalPlan statement(LogicalPlan parsed) {
-        PlanningGuard.checkStatement(checked(parsed));
-        return parsed;
+    private LogicalPlan statement(String sql, FailableFunction<String, LogicalPlan, ParseException> parser)
+            throws ParseException {
+        Optional<SinceClause> since = SinceClause.in(sql);
+        LogicalPlan parsed =
+                parser.apply(withVariables(since.map(SinceClause::query).orElse(sql)));
+        Optional<ChangeStatement> change = ChangeStatement.of(session, sql, parsed);
+        PlanningGuard.checkStatement(
+                checked(parsed, change.isPresent() ? StatementGuard::checkChange : StatementGuard::check));
+        return since.map(clause -> clause.around(parsed, session))
+                .or(() -> change.map(ChangeProcedures::carryingOut)
+                        .or(() -> ViewListing.of(session, parsed))
+                        .map(this::callOf))
+                .orElse(parsed);
+    }
+
+    private LogicalPlan callOf(Procedure procedure) {
+        var name = Identifier.of(new String[0], procedure.name());
+        return new Call(
+                new ResolvedProcedure((GatewayCatalog) VersionCatalog.of(session), name, procedure),
+                List$.MODULE$.empty(),
+                true);
     }
 
     private <T> T checked(T parsed) {
+        return checked(parsed, StatementGuard::check);
+    }
+
+    private <T> T checked(T parsed, BiConsumer<User, Object> guard) {
         ServerContext serverContext = ServerContext.current();
         User user = serverContext.caller(session);
         try {
             if (!user.mayDoAnything()) {
-                StatementGuard.check(user, parsed);
+                guard.accept(user, parsed);
             }
             return parsed;
         } catch (CodedException refusal) {

@@ -2,8 +2,8 @@ package hypercube.gateway.sql;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.Collection;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;

@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import hypercube.spark.foreign.ForeignTables;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collection;
@@ -64,7 +65,8 @@ final class PlanDigest {
         settings.keySet().removeIf(key -> !key.startsWith("spark.sql."));
         boolean whole = digest.add(settings.toString())
                 && digest.add(query.schema())
-                && digest.add(query.queryExecution().analyzed());
+                && digest.add(ForeignTables.withSnapshots(
+                        query.sparkSession(), query.queryExecution().analyzed()));
         return whole ? Optional.of(digest.hasher.hash().toString()) : Optional.empty();
     }
 

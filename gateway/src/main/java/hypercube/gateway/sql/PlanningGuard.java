@@ -1,10 +1,10 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.ParsedPlanWalker;
 import hypercube.gateway.access.RequestWalker;
 import hypercube.spark.StatementKind;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate;

@@ -3,10 +3,10 @@ package hypercube.gateway.sql;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.RequestWalker;
 import hypercube.gateway.internals.ParserCaller;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.SQL;

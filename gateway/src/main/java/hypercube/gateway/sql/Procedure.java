@@ -1,9 +1,9 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.UserRole;
 import hypercube.gateway.query.ServerContext;
-import hypercube.store.error.CodedException;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -43,10 +43,10 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
         return new Bound(this);
     }
 
-    private ProcedureResult answer(InternalRow arguments) {
+    ProcedureResult answer(InternalRow arguments, NightGrant grant) {
         ServerContext serverContext = ServerContext.current();
         var session = SparkSession.active();
-        var call = new ProcedureCall(serverContext, session, serverContext.caller(session), this, arguments);
+        var call = new ProcedureCall(serverContext, session, serverContext.caller(session), this, arguments, grant);
         serverContext.requireToken(call.user(), name);
         if (role == UserRole.OPERATOR && !call.user().mayDoAnything()) {
             throw serverContext
@@ -58,7 +58,9 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
             return body.answer(call);
         } catch (Throwable e) {
             // Spark answers an Error, such as a stack overflow, with the status of a broken connection.
-            throw e instanceof CodedException coded ? coded : CodedFailure.of(e).exception(e);
+            throw e instanceof CodedException coded
+                    ? coded
+                    : CodedFailure.of(e, session.sparkContext()).exception(e);
         }
     }
 
@@ -85,7 +87,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
 
         @Override
         public Iterator<Scan> call(InternalRow arguments) {
-            return List.<Scan>of(procedure.answer(arguments)).iterator();
+            return List.<Scan>of(procedure.answer(arguments, NightGrant.NONE)).iterator();
         }
     }
 }

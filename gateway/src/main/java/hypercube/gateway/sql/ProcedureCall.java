@@ -1,11 +1,11 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.User;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.hadoop.fs.Path;
@@ -15,7 +15,12 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** One use of a procedure: who calls it, in which session, and with what. */
 record ProcedureCall(
-        ServerContext serverContext, SparkSession session, User user, Procedure procedure, InternalRow arguments) {
+        ServerContext serverContext,
+        SparkSession session,
+        User user,
+        Procedure procedure,
+        InternalRow arguments,
+        NightGrant grant) {
     interface QueryWork {
         ProcedureResult answer(QueryLifecycle run) throws Exception;
     }
@@ -71,7 +76,9 @@ record ProcedureCall(
         Optional<String> analyst = find("analyst", String.class).filter(any -> user.mayDoAnything());
         String group = analyst.orElse(user.name());
         var run = new QueryLifecycle(
-                serverContext, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
+                serverContext,
+                session,
+                new QuerySubmission(id, user, group, procedure.name(), text, flag("announce"), grant.turn()));
         analyst.ifPresent(any -> run.query().markAsOfNight());
         ProcedureResult answer;
         try (var limit = run.limitPlanning()) {

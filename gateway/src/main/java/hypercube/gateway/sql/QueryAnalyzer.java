@@ -1,13 +1,14 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.AnalysedPlanGuard;
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRole;
 import hypercube.gateway.internals.SparkInternals;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.gateway.query.ServerContext;
 import java.util.Comparator;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
@@ -32,8 +33,16 @@ final class QueryAnalyzer {
         return analyse(session, parse(session, sql));
     }
 
+    /** Whose tables a night's query sees. It is nobody's if none is named, or if there are no users. */
+    static String authorOf(ProcedureCall call) {
+        return call.serverContext()
+                .users()
+                .flatMap(any -> call.find("analyst", String.class))
+                .orElse("");
+    }
+
     /** A night's files are written by analysts, so on a secure gateway they get none of an operator's rights. */
-    static Dataset<Row> analyseForBatch(ProcedureCall call, String sql) {
+    static Dataset<Row> analyseForBatch(ProcedureCall call, String author, String sql) {
         if (call.serverContext().users().isEmpty() || !call.user().mayDoAnything()) {
             return analyse(call.session(), sql);
         }
@@ -41,7 +50,8 @@ final class QueryAnalyzer {
         audited(call, () -> StatementGuard.check(BATCH_AUTHOR, parsed));
         SQLConf withoutHints = call.session().sessionState().conf().clone();
         withoutHints.setConfString(SQLConf.DISABLE_HINTS().key(), "true");
-        Dataset<Row> query = SQLConf.withExistingConf(withoutHints, () -> analyse(call.session(), parsed));
+        Dataset<Row> query = SQLConf.withExistingConf(
+                withoutHints, () -> GatewayCatalog.readingFor(author, () -> analyse(call.session(), parsed)));
         var guard = new AnalysedPlanGuard(BATCH_AUTHOR, call.serverContext().pathGuard());
         audited(call, () -> guard.check(query.queryExecution().analyzed()));
         return query;
@@ -58,6 +68,12 @@ final class QueryAnalyzer {
     }
 
     private static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
+        ServerContext server = ServerContext.current();
+        if (GatewayParser.changeIn(parsed).isPresent()
+                && !server.caller(session).mayDoAnything()) {
+            User user = server.caller(session);
+            throw server.audit().refused(user.name(), "sql", user.forbidden("change a table where a query is wanted"));
+        }
         PlanningGuard.requireQuery(parsed);
         try {
             return SparkInternals.analyse(session, parsed);

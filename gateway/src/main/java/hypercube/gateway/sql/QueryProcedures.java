@@ -10,19 +10,26 @@ import static org.apache.spark.sql.types.DataTypes.StringType;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
+import hypercube.gateway.page.NetworkPage;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.gateway.result.ColumnNames;
-import hypercube.gateway.result.ParquetResult;
 import hypercube.gateway.result.PrintableRows;
+import hypercube.gateway.result.ResultFiles;
+import hypercube.gateway.result.ResultFormat;
 import hypercube.gateway.result.ResultParts;
 import hypercube.gateway.result.ResultPreview;
 import hypercube.gateway.result.ResultPublisher;
+import hypercube.gateway.result.RingNetwork;
+import hypercube.spark.ExpectedQuery;
 import hypercube.spark.Hypercube;
 import hypercube.spark.scope.PlanningLimit;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.DoubleAdder;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.classic.Dataset;
@@ -31,7 +38,8 @@ import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 /** The procedures that take a query's text. */
 final class QueryProcedures {
     private static final int MAX_SHOWN_ROWS = 100_000;
-    private static final String CHECK_COLUMNS = "columns STRING, plan_digest STRING";
+    private static final int MAX_DRAWN_ROWS = 500;
+    private static final String CHECK_COLUMNS = "columns STRING, plan_digest STRING, weight DOUBLE";
     private static final String RUN_COLUMNS = "report STRING, parquet BINARY";
     private static final ProcedureParameter SQL = required("sql", StringType);
     private static final ProcedureParameter ID = optional("id", StringType);
@@ -42,8 +50,14 @@ final class QueryProcedures {
                     "check",
                     "Finds a query's mistakes without running it. With expect, the session is to run it soon, as in a night.",
                     ANALYST,
-                    List.of(SQL, optional("expect", BooleanType)),
+                    List.of(SQL, optional("expect", BooleanType), optional("analyst", StringType)),
                     QueryProcedures::check),
+            new Procedure(
+                    "expect_more",
+                    "Says whether more queries will be checked while the first ones run. The layout is then designed for those so far.",
+                    ANALYST,
+                    List.of(required("more", BooleanType)),
+                    QueryProcedures::expectMore),
             new Procedure(
                     "explain",
                     "Plans a query and gives its estimate. No row moves.",
@@ -63,6 +77,12 @@ final class QueryProcedures {
                     ANALYST,
                     List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE, optional("printable", BooleanType)),
                     withQuery(QueryProcedures::show)),
+            new Procedure(
+                    "draw",
+                    "Runs a query, and draws its first rings or paths: `html` is a page, and `notebook` is for a notebook's cell.",
+                    ANALYST,
+                    List.of(SQL, optional("max_rows", IntegerType), ID),
+                    withQuery(QueryProcedures::draw)),
             new Procedure(
                     "run",
                     "Runs a query, and publishes its result as Parquet or hands it to the client.",
@@ -86,22 +106,30 @@ final class QueryProcedures {
                 run -> run.onOneVersion(() -> {
                     Dataset<Row> query = analyse(call);
                     run.query().note("columns", List.of(query.columns()));
+                    SinceClause.in(call.text("sql"))
+                            .ifPresent(since -> run.query().note("since", since.version()));
                     return body.answer(call, run, query);
                 }));
     }
 
     /** A night announces each of its queries with {@code expect}, and runs it for an {@code analyst}. */
     private static Dataset<Row> analyse(ProcedureCall call) {
-        return call.flag("expect") || call.find("analyst", String.class).isPresent()
-                ? QueryAnalyzer.analyseForBatch(call, call.text("sql"))
-                : QueryAnalyzer.analyse(call.session(), call.text("sql"));
+        String sql = call.text("sql");
+        String author = QueryAnalyzer.authorOf(call);
+        if (call.flag("expect")) {
+            return QueryAnalyzer.analyseForBatch(call, author, sql);
+        }
+        return call.find("analyst", String.class).isPresent()
+                ? CheckedQueries.take(call.session(), author, sql)
+                        .orElseGet(() -> QueryAnalyzer.analyseForBatch(call, author, sql))
+                : QueryAnalyzer.analyse(call.session(), sql);
     }
 
     /** A batch waits for its checks. So a query that is slow to plan is left unchecked, and is planned when it runs. */
     private static ProcedureResult check(ProcedureCall call) {
         if (call.flag("expect")) {
             return PlanningLimit.within(PlanningLimit.ForABatch(), () -> checked(call))
-                    .orElseGet(() -> ProcedureResult.row(CHECK_COLUMNS, null, null));
+                    .orElseGet(() -> ProcedureResult.row(CHECK_COLUMNS, null, null, 0.0));
         }
         Duration limit =
                 GatewaySetting.PLANNING_TIMEOUT.duration(call.serverContext().conf());
@@ -111,14 +139,22 @@ final class QueryProcedures {
 
     private static ProcedureResult checked(ProcedureCall call) {
         Dataset<Row> query = analyse(call);
+        Optional<String> digest = PlanDigest.of(query);
+        var weight = new DoubleAdder();
         if (call.flag("expect")) {
-            call.serverContext().workers().expect();
-            QueryLifecycle.onlyPlanning(
-                    call.session().sparkContext(),
-                    () -> Hypercube.expect(query, call.user().mayDoAnything()));
+            QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> {
+                ExpectedQuery plans = Hypercube.expect(query, call.user().mayDoAnything());
+                weight.add(plans.weight());
+                digest.ifPresent(
+                        any -> CheckedQueries.keep(query, QueryAnalyzer.authorOf(call), call.text("sql"), plans));
+            });
         }
-        return ProcedureResult.row(
-                CHECK_COLUMNS, query.schema().toDDL(), PlanDigest.of(query).orElse(null));
+        return ProcedureResult.row(CHECK_COLUMNS, query.schema().toDDL(), digest.orElse(null), weight.sum());
+    }
+
+    private static ProcedureResult expectMore(ProcedureCall call) {
+        Hypercube.expectMore(call.session(), call.flag("more"));
+        return ProcedureResult.row("more BOOLEAN", call.flag("more"));
     }
 
     private static ProcedureResult explain(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
@@ -148,14 +184,24 @@ final class QueryProcedures {
                 ColumnNames.distinct(query.schema()), preview.first().toArray(InternalRow[]::new));
     }
 
+    private static ProcedureResult draw(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception {
+        RingNetwork network = RingNetwork.of(query)
+                .orElseThrow(
+                        () -> call.bad("sql", "must give the columns `accounts` and `hops`, as rings and paths do"));
+        ResultPreview preview =
+                preview(run, query, (int) call.number("max_rows", RingNetwork.USUAL_ROWS, 1, MAX_DRAWN_ROWS));
+        NetworkPage page = NetworkPage.of(network.describe(preview.first(), preview.rows()));
+        return ProcedureResult.row("html STRING, notebook STRING", page.html(), page.framed());
+    }
+
     private static ProcedureResult publish(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
             throws Exception {
         Path out = call.place("out");
         run.query().note("out", out.toString());
-        try (var publisher = new ResultPublisher(out)) {
-            ParquetResult result = result(run, query, publisher.scratch());
-            publisher.publish(result, report(run));
-            return ProcedureResult.row(RUN_COLUMNS, report(run), null);
+        try (var publisher = new ResultPublisher(out, call.grant().lastRename())) {
+            ResultFiles result = result(run, query, publisher.scratch());
+            publisher.publish(result, report(run, query, result));
+            return ProcedureResult.row(RUN_COLUMNS, report(run, query, result), null);
         }
     }
 
@@ -165,9 +211,9 @@ final class QueryProcedures {
         String id = run.query().request().id();
         Path scratch = transferArea.scratch(call.user().name(), id);
         try {
-            ParquetResult result = result(run, query, scratch);
+            ResultFiles result = result(run, query, scratch);
             transferArea.keep(call.user().name(), id, result);
-            return ProcedureResult.row(RUN_COLUMNS, report(run), result.head());
+            return ProcedureResult.row(RUN_COLUMNS, report(run, query, result), result.head());
         } catch (Exception failure) {
             transferArea.discard(scratch);
             throw failure;
@@ -182,15 +228,25 @@ final class QueryProcedures {
         return preview;
     }
 
-    private static ParquetResult result(QueryLifecycle run, Dataset<Row> query, Path scratch) throws Exception {
+    private static ResultFiles result(QueryLifecycle run, Dataset<Row> query, Path scratch) throws Exception {
         PlanDigest.of(query).ifPresent(digest -> run.query().note("plan_digest", digest));
         run.admit();
-        ParquetResult result = ParquetResult.of(query, scratch);
+        ResultFiles result =
+                ResultFiles.of(query, scratch, RingNetwork.of(query).isPresent() ? RingNetwork.USUAL_ROWS : 0);
         run.query().failIfStopped();
         run.query().note("result_rows", result.rows());
         run.query().note("parts", result.parts().size());
+        run.query().note(ResultFormat.FIELD, result.format().extension());
         run.query().note(ResultParts.LENGTHS, result.lengths());
         return result;
+    }
+
+    /** The network is made of the result's rows. So it goes with the result, and the gateway does not keep it. */
+    private static String report(QueryLifecycle run, Dataset<Row> query, ResultFiles result) {
+        var fields = run.query().fields(TrackedQuery.State.COMPLETE);
+        RingNetwork.of(query)
+                .ifPresent(network -> fields.put(RingNetwork.FIELD, network.describe(result.first(), result.rows())));
+        return Json.write(fields);
     }
 
     private static String report(QueryLifecycle run) {

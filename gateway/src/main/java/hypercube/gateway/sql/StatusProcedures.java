@@ -7,6 +7,8 @@ import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
@@ -14,8 +16,6 @@ import hypercube.gateway.heartbeat.ExecutorCpuCounter;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.Hypercube;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +62,7 @@ final class StatusProcedures {
                     StatusProcedures::queries),
             new Procedure(
                     "gateway",
-                    "Tells how busy this gateway is, and how large the cluster.",
+                    "Tells how busy the active gateway is, and how large the cluster.",
                     ANALYST,
                     List.of(),
                     StatusProcedures::gateway));
@@ -162,7 +162,7 @@ final class StatusProcedures {
         ServerContext serverContext = call.serverContext();
         return ProcedureResult.row(
                 "name STRING, executors INT, running INT, queued INT, machines INT, cores INT, ready BOOLEAN,"
-                        + " executor_cpu_seconds DOUBLE",
+                        + " executor_cpu_seconds DOUBLE, forwarded BOOLEAN",
                 GatewaySetting.NAME.text(serverContext.conf()),
                 serverContext.workers().held(),
                 serverContext.queries().count(TrackedQuery.State.RUNNING),
@@ -170,6 +170,7 @@ final class StatusProcedures {
                 serverContext.workers().machines(),
                 serverContext.workers().cores(),
                 serverContext.contact().whyNotReady().isEmpty(),
-                ExecutorCpuCounter.seconds(call.session().sparkContext().isLocal()));
+                ExecutorCpuCounter.seconds(call.session().sparkContext().isLocal()),
+                serverContext.forwardedSessions().contains(call.session()));
     }
 }

@@ -12,6 +12,8 @@ import static org.apache.spark.sql.types.DataTypes.createArrayType;
 import static org.apache.spark.sql.types.DataTypes.createMapType;
 
 import com.google.common.collect.Maps;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.store.ExpiryResult;
 import hypercube.store.LoadSpec;
@@ -20,8 +22,6 @@ import hypercube.store.RetentionPolicy;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.input.CsvOptions;
 import hypercube.store.input.FileListing;
 import hypercube.store.version.LoadVersion;
@@ -32,20 +32,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
-import org.slf4j.LoggerFactory;
 
 /** The procedures that make, list, pin and expire load versions. */
 final class StoreProcedures {
     private static final int MAX_PIN_HOURS = 7 * 24;
     private static final String LOAD_COLUMNS =
-            "version BIGINT, tables ARRAY<STRUCT<name: STRING, rows: BIGINT, columns: STRING, notes: ARRAY<STRING>>>";
+            "version BIGINT, tables ARRAY<STRUCT<name: STRING, rows: BIGINT, columns: STRING, notes: ARRAY<STRING>>>, repeated BOOLEAN";
 
     static final List<Procedure> ALL = List.of(
             new Procedure(
@@ -58,7 +56,9 @@ final class StoreProcedures {
                             optional("key", StringType),
                             optional("id", StringType),
                             optional("sizes", createMapType(StringType, createArrayType(LongType))),
-                            optional("csv", createMapType(StringType, StringType))),
+                            optional("csv", createMapType(StringType, StringType)),
+                            ChangeProcedures.IF_VERSION,
+                            optional("evolve", BooleanType)),
                     StoreProcedures::load),
             new Procedure(
                     "loaded",
@@ -113,39 +113,30 @@ final class StoreProcedures {
     private StoreProcedures() {}
 
     private static ProcedureResult load(ProcedureCall call) {
+        if (call.flag("evolve") && !call.flag("append")) {
+            throw call.bad("evolve", "is only for an append");
+        }
         var load = new LoadSpec(
-                call.flag("append") ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE,
-                call.find("key", String.class),
+                call.flag("evolve")
+                        ? LoadSpec.Mode.EVOLVE
+                        : call.flag("append") ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE,
+                ChangeProcedures.conditions(call),
                 sources(call),
                 csvOptions(call));
         String text = load.sources().stream()
                 .map(source -> source.table() + "=" + source.path())
                 .collect(Collectors.joining(" ", load.mode() + " ", ""));
-        var saved = new AtomicReference<ProcedureResult>();
-        try {
-            return call.tracked(text, run -> {
-                run.admit();
-                List<Row> tables = new ArrayList<>();
-                long version = store(call)
-                        .load(
-                                call.session(),
-                                load,
-                                table -> tables.add(
-                                        RowFactory.create(table.name(), table.rows(), table.columns(), table.notes())))
-                        .number();
-                saved.set(ProcedureResult.row(LOAD_COLUMNS, version, tables));
-                run.query().note("version", version);
-                VersionScope.unsettle(call.session().sparkContext());
-                return saved.get();
-            });
-        } catch (RuntimeException | Error failed) {
-            // To the client a failure means that nothing was published.
-            if (saved.get() == null) {
-                throw failed;
-            }
-            LoggerFactory.getLogger(StoreProcedures.class).warn("Cannot tidy up after a saved load", failed);
-            return saved.get();
-        }
+        return ChangeProcedures.publishing(call, text, () -> {
+            List<Row> tables = new ArrayList<>();
+            long version = store(call)
+                    .load(
+                            call.session(),
+                            load,
+                            table -> tables.add(
+                                    RowFactory.create(table.name(), table.rows(), table.columns(), table.notes())))
+                    .number();
+            return ProcedureResult.row(LOAD_COLUMNS, version, tables, tables.isEmpty());
+        });
     }
 
     private static CsvOptions csvOptions(ProcedureCall call) {
@@ -233,8 +224,11 @@ final class StoreProcedures {
                         .map(version -> RowFactory.create(
                                 version.number(),
                                 version.publishedAt(),
-                                version.key().orElse(null),
-                                Maps.transformValues(version.tables(), table -> table.rows())))
+                                version.key()
+                                        .filter(key -> ChangeProcedures.maySee(call, key))
+                                        .orElse(null),
+                                Maps.transformValues(
+                                        VersionCatalog.of(call.session()).visibleIn(version), table -> table.rows())))
                         .toList());
     }
 
@@ -267,7 +261,7 @@ final class StoreProcedures {
     }
 
     /** A pin with a name of its own can be renewed or let go from another session, on any gateway. */
-    private static String pinName(ProcedureCall call) {
+    static String pinName(ProcedureCall call) {
         return call.user().name() + "/" + call.find("name", String.class).orElseGet(() -> ownPin(call));
     }
 

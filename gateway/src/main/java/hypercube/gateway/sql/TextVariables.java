@@ -1,10 +1,10 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.driver.HypercubeSetting;
 import hypercube.spark.driver.HypercubeSettings;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;

@@ -2,6 +2,7 @@ package hypercube.gateway.watchdog;
 
 import static java.util.stream.Collectors.joining;
 
+import hypercube.core.schedule.Scheduler;
 import hypercube.gateway.internals.SparkMasterClient;
 import hypercube.gateway.query.TrackedQuery;
 import java.io.IOException;
@@ -20,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A stalled gateway's queries, executors and threads, as a file for the operator. */
-record StallDump(Path folder, Supplier<List<TrackedQuery>> queries, SparkMasterClient master) {
+/** A stalled gateway's queries, scheduler, executors and threads, as a file for the operator. */
+record StallDump(Path folder, Supplier<List<TrackedQuery>> queries, Scheduler scheduler, SparkMasterClient master) {
     private static final String PREFIX = "gateway-stall-";
     private static final int KEPT = 10;
     private static final int SECONDS_FOR_LOCKS = 5;
@@ -49,6 +50,8 @@ record StallDump(Path folder, Supplier<List<TrackedQuery>> queries, SparkMasterC
             out.printf("%nQueries%n");
             out.println(unlessBlocked(
                     () -> queries.get().stream().map(StallDump::describe).collect(joining("\n"))));
+            out.printf("%nScheduler%n");
+            out.println(unlessBlocked(() -> scheduler.describe().join()));
             out.printf("%nExecutors%n");
             out.println(unlessBlocked(() -> String.join("\n", master.describeExecutors())));
             out.printf("%nThreads%n");

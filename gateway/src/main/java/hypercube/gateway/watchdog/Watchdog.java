@@ -39,7 +39,11 @@ public final class Watchdog {
                 GatewaySetting.DUMP_FOLDER.find(serverContext.conf()).orElse(System.getProperty("java.io.tmpdir")));
         var watchdog = new Watchdog(
                 new StallDetector(probes(spark, serverContext), looks),
-                new StallDump(folder, serverContext.queries()::live, new SparkMasterClient(spark)));
+                new StallDump(
+                        folder,
+                        serverContext.queries()::live,
+                        serverContext.scheduler(),
+                        new SparkMasterClient(spark)));
         var thread = new Thread(watchdog::watch, "watchdog");
         thread.setDaemon(true);
         thread.start();
@@ -56,8 +60,8 @@ public final class Watchdog {
         var probes =
                 new HashMap<>(Hypercube.liveness(spark, () -> master.hasJobs() || everyQueryIsHeldBack(serverContext))
                         .probes());
-        probes.put("the gateway's admission", () -> {
-            serverContext.admission().running();
+        probes.put("the scheduler", () -> {
+            serverContext.scheduler().whenSettled(() -> true).join();
             serverContext.queries().live();
         });
         return probes;

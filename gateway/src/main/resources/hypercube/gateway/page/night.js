@@ -1,6 +1,6 @@
 // The data: night.json, in which a query may also have its `report` and its `sql`.
 
-const night = JSON.parse(document.getElementById("night").textContent);
+const night = JSON.parse(document.getElementById("data").textContent);
 const start = night.started_epoch_millis;
 const end = start + 1000 * night.seconds;
 const deadline = night.deadline_epoch_millis;

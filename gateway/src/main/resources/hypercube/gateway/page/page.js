@@ -68,7 +68,8 @@ if (queries.length) {
   document.body.append(timeline(), html("div", { class: "columns" }, estimates(), recoveries()),
     html("div", { class: "browser" }, queryList(), detail));
   document.onclick = document.onkeydown = onChoice;
-  // night.html#analyst/query opens that query; otherwise the longest is the one worth a look.
+  // night.html#analyst/query opens that query; otherwise one that found rings, or the longest, is worth a look.
   choose(queries.find(query => encodeURI(query.name) === location.hash.slice(1))
+    ?? queries.find(query => query.report?.network?.routes.length)
     ?? queries.reduce((a, b) => b.seconds > a.seconds ? b : a));
 }

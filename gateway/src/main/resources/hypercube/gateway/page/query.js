@@ -10,9 +10,11 @@ function queryCard(query) {
     html("p", {}, html("b", { class: query.outcome }, query.outcome), " ", [
       query.runs.length && `in ${span(query.seconds)}` + (query.runs.length > 1 ? ` over ${query.runs.length} runs` : ""),
       query.result_rows >= 0 && `with ${exact(query.result_rows)} rows`,
+      report.since != null && `new since version ${report.since}`,
     ].filter(Boolean).join(", ")),
     query.error && html("p", { class: "failed" }, `${query.error.code}: ${query.error.message}`),
     report.copied_from && aside(`Its result is a copy of that of ${report.copied_from}, an equal query, whose figures follow.`),
+    report.network && networkView(report.network),
     blocks.length && html("p", {},
       `Shuffled ${exact(report.shuffled_rows)} rows, ${times(report.shuffled_rows, report.estimated_rows)} the estimate `
       + `of ${exact(report.estimated_rows)}. The textbook cube would ship ${exact(report.textbook_rows)}.`),

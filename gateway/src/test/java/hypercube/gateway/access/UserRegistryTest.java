@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.store.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

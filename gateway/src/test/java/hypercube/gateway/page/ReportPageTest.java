@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.JoinEstimate;
 import hypercube.core.report.JoinEstimate.AtomEstimate;
 import hypercube.core.report.JoinReport;
+import hypercube.core.report.OperatorReport;
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
 import hypercube.gateway.Json;
+import hypercube.testing.Chromium;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -142,6 +144,7 @@ class ReportPageTest {
                 0,
                 0,
                 0,
-                ReductionReport.NONE);
+                ReductionReport.NONE,
+                OperatorReport.NONE);
     }
 }

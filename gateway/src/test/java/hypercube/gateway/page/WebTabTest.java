@@ -7,6 +7,7 @@ import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.WebTab;
 import hypercube.gateway.query.ServerContext;
+import hypercube.testing.Chromium;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

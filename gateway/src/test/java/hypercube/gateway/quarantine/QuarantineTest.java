@@ -1,20 +1,29 @@
 package hypercube.gateway.quarantine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.gateway.Json;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.SparkConf;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.Expression;
@@ -25,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 class QuarantineTest {
     @TempDir
     Path folder;
+
+    private final List<CodedException> stopped = new ArrayList<>();
 
     @Test
     void aSuspectRunsAloneUntilItHasBeenAnswered() throws Exception {
@@ -62,8 +73,74 @@ class QuarantineTest {
     }
 
     @Test
+    void aSuspectWaitsUntilEveryNightHasEnded() throws Exception {
+        start().enter("a1");
+        Quarantine gateway = crashAndRestart();
+        var one = gateway.night();
+        try (var other = gateway.night()) {
+            gateway.enter("b2").end(true);
+            one.close();
+            one.close();
+            assertRefused(ErrorCode.QUERY_SUSPECTED, gateway, "a1");
+        }
+        gateway.enter("a1").end(true);
+    }
+
+    @Test
+    void aTrialThatKeepsANightWaitingIsStopped() throws Exception {
+        start().enter("a1");
+        Quarantine gateway = crashAndRestart();
+        var trial = gateway.enter("a1");
+        gateway.night();
+        assertRefused(ErrorCode.LIMIT_REACHED, gateway, "b2");
+        assertEquals(
+                List.of(ErrorCode.QUERY_SUSPECTED),
+                stopped.stream().map(CodedException::code).toList());
+        trial.end(false);
+        gateway.enter("b2");
+        assertRefused(ErrorCode.QUERY_SUSPECTED, gateway, "a1");
+    }
+
+    @Test
+    void aCulpritIsRememberedWhenTheMachineThatItCrashedIsLost() throws Exception {
+        var entry = new QuarantineEntry(QuarantineEntry.Verdict.CULPRIT, "m2", "stalled", 0);
+        byte[] report =
+                Json.write(new SupervisorReport(Map.of("a1", entry), true)).getBytes(UTF_8);
+        var lost = new AtomicBoolean();
+        var supervisor = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        supervisor.createContext("/", exchange -> {
+            if (!lost.get()) {
+                exchange.sendResponseHeaders(200, report.length);
+                exchange.getResponseBody().write(report);
+            }
+            exchange.close();
+        });
+        supervisor.start();
+        try {
+            var client = new SupervisorClient(
+                    HttpClient.newBuilder()
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .proxy(HttpClient.Builder.NO_PROXY)
+                            .build(),
+                    "127.0.0.1:" + supervisor.getAddress().getPort(),
+                    "",
+                    Duration.ofMinutes(5));
+            client.ping();
+            assertTrue(client.gatewayIsReady());
+            lost.set(true);
+            client.ping();
+            assertFalse(client.gatewayIsReady());
+            assertEquals(Optional.of(entry.verdict()), client.find("a1").join().map(QuarantineEntry::verdict));
+            assertEquals(Optional.empty(), client.find("b2").join());
+        } finally {
+            supervisor.stop(0);
+        }
+    }
+
+    @Test
     void aQueryIsKnownByItsUserAndItsText() {
         var plain = fingerprint("ann", "SELECT 1", Map.of()).orElseThrow();
+        assertEquals(plain, QueryFingerprint.ofText("ann", "SELECT 1", true));
         String call = "CALL run(sql => :sql, id => :id)";
         assertEquals(
                 plain,
@@ -89,7 +166,7 @@ class QuarantineTest {
     }
 
     private Quarantine start() {
-        return new Quarantine(new SparkConf(false).set(GatewaySetting.QUEUE_WAIT.key(), "10ms"), folder);
+        return new Quarantine(new SparkConf(false).set(GatewaySetting.QUEUE_WAIT.key(), "10ms"), folder, stopped::add);
     }
 
     private Quarantine crashAndRestart() throws Exception {

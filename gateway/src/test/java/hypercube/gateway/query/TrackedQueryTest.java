@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
 import hypercube.core.report.JoinEstimate;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.access.User;
 import hypercube.spark.Hypercube;
-import hypercube.store.error.CodedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

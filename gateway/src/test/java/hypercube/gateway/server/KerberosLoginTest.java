@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.ReservedPorts;
 import java.io.File;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ class KerberosLoginTest {
             hdfs.getFileSystem().mkdirs(store);
             hdfs.getFileSystem().setOwner(store, "hypercube", null);
 
-            int port = freePort();
+            int port = ReservedPorts.take();
             Process gateway = gateway(port, """
                     spark.hypercube.store = %s
                     spark.kerberos.principal = %s
@@ -84,7 +84,7 @@ class KerberosLoginTest {
 
     /** Returns once it is ready. */
     private Process gateway(int port, String recipe) throws Exception {
-        int httpPort = freePort();
+        int httpPort = ReservedPorts.take();
         String options = Path.of("../jvm.options").toAbsolutePath().toString();
         String realm = "-Djava.security.krb5.conf=" + System.getProperty("java.security.krb5.conf");
         String classPath = System.getProperty("java.class.path");
@@ -126,12 +126,6 @@ class KerberosLoginTest {
             return true;
         } catch (IOException notYet) {
             return false;
-        }
-    }
-
-    private static int freePort() throws IOException {
-        try (var probe = new ServerSocket(0)) {
-            return probe.getLocalPort();
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.access.UserRole;
+import hypercube.gateway.result.ResultFormat;
 import hypercube.spark.driver.HypercubeSettings;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
@@ -19,6 +20,8 @@ class DocumentsTest {
     @Test
     void theSessionsSettingsAreCurrent() throws IOException {
         String version = row(code(VersionCatalog.VERSION), "`latest`", "yes", "The load version that queries read.");
+        String format = row(
+                code(ResultFormat.SETTING), "`parquet`", "yes", "The files of a published result: `parquet` or `csv`.");
         Stream<String> engine = HypercubeSettings.all().stream()
                 .map(setting -> row(
                         code(setting.name()),
@@ -28,7 +31,7 @@ class DocumentsTest {
         assertTable(
                 "settings.md",
                 "| Setting | Default | Analysts may change it | |",
-                Stream.concat(Stream.of(version), engine));
+                Stream.concat(Stream.of(version, format), engine));
     }
 
     @Test

@@ -6,12 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.query.ServerContext;
-import hypercube.store.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -207,7 +207,7 @@ class ProceduresTest {
     @ValueSource(
             strings = {
                 "[BAD_CREDENTIALS] wrong PIN",
-                "hypercube.store.error.CodedException: [DISK_FULL] no",
+                "hypercube.core.error.CodedException: [DISK_FULL] no",
                 "io.grpc.StatusRuntimeException: UNAVAILABLE: later",
                 "No space left on device",
                 "ExecutorLostFailure BlockMissingException [OPERATION_CANCELED] Spark was stopped"

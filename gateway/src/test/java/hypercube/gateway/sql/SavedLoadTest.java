@@ -54,7 +54,7 @@ class SavedLoadTest {
                 "path", Files.writeString(home.resolve("t.csv"), "x\n1\n").toString());
         try (var session = (SparkSession) SessionFactory.embedded(home)) {
             var gateway = ServerContext.current();
-            gateway.admission().pause();
+            gateway.scheduler().pause();
             var answer = CompletableFuture.supplyAsync(
                     () -> SessionFactory.call(session, "CALL load(map('t', array(:path)), id => 'held')", path));
             var load = gateway.queries()
@@ -62,7 +62,7 @@ class SavedLoadTest {
                     .orElseThrow();
             var fact = new UnwritableAtTheEnd(load);
             load.note("out", fact);
-            gateway.admission().resume();
+            gateway.scheduler().resume();
 
             assertEquals(1, answer.join().get(0).getLong(0));
             assertTrue(fact.struck, "Nothing failed.");

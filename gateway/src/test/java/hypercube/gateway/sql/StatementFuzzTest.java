@@ -1,5 +1,7 @@
 package hypercube.gateway.sql;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.fuzzing.FuzzCampaign;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
@@ -9,8 +11,6 @@ import hypercube.gateway.access.UserRegistry;
 import hypercube.gateway.access.UserRole;
 import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

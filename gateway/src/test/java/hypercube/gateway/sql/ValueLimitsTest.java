@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.store.error.ErrorCode;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -148,14 +148,109 @@ class ValueLimitsTest {
         assertEquals("[abab,4000000]", session.sql(sql).first().toString());
     }
 
-    /** The filter is pushed below each projection, and so ends with 2^14 terms. Twice as many steps fill any heap. */
-    @Test
-    @KnownIssue(name = "doubling-plan-fills-gateway", failsWith = "The plan has")
-    void aPlanDoesNotDoubleWithEachAlias() {
-        String doubled = "SELECT x + x AS x FROM (".repeat(14) + "SELECT id AS x FROM range(1)" + ")".repeat(14);
+    /** Pushed below each projection, the filter would have 2^14 terms. Twice as many steps would fill any heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {14, 40})
+    void aPlanDoesNotDoubleWithEachAlias(int steps) {
+        String doubled = "SELECT x + x AS x FROM (".repeat(steps) + "SELECT id AS x FROM range(2)" + ")".repeat(steps);
         var query = session.sql("SELECT * FROM (" + doubled + ") WHERE x > 0");
         int length = query.queryExecution().optimizedPlan().toString().length();
         assertTrue(length < 100_000, "The plan has %,d characters".formatted(length));
+        assertEquals("[[" + (1L << steps) + "]]", query.collectAsList().toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM range(1) JOIN (%s) ON x = id",
+                "SELECT count(x) FROM range(1) LEFT JOIN (%s) ON x > 0",
+                "SELECT count(*) FROM range(1) WHERE id IN (%s)",
+                "SELECT count(*) FROM range(1) WHERE EXISTS (SELECT 1 FROM (%s) WHERE x = id)",
+                "SELECT (SELECT count(*) FROM (%s) WHERE x = id) + 1 FROM range(5, 6)",
+                "SELECT count(*) FROM (SELECT 0L AS y UNION ALL %s) WHERE y > 0",
+                "SELECT count(*) FROM (SELECT x + 1 AS y FROM (%s) GROUP BY x) WHERE y > 1",
+                "SELECT count(*) FROM (SELECT 0L INTERSECT %s)",
+                "WITH d AS (%s) SELECT count(*) - 1 FROM d a, d b WHERE b.x > 0"
+            })
+    void norDoesAConditionThatSparkDerives(String template) {
+        String doubled = "SELECT x + x AS x FROM (".repeat(16) + "SELECT id AS x FROM range(2)" + ")".repeat(16);
+        var query = session.sql(template.formatted(doubled));
+        int length = query.queryExecution().optimizedPlan().toString().length();
+        assertTrue(length < 100_000, "The plan has %,d characters".formatted(length));
+        assertEquals("[[1]]", query.collectAsList().toString());
+    }
+
+    @Test
+    void aPlanThatDoublesWithEachCteIsRefused() {
+        var sql = new StringBuilder("WITH d0 AS (SELECT id FROM range(1))");
+        for (int step = 1; step <= 40; step++) {
+            sql.append(", d%d AS (TABLE d%2$d UNION ALL TABLE d%2$d)".formatted(step, step - 1));
+            if (step == 5) assertEquals(32, session.sql(sql + " TABLE d5").count());
+        }
+        assertRefused(sql + " TABLE d40");
+        assertRefused(sql + " SELECT (SELECT max(id) FROM d40)");
+        assertRefused(sql + " SELECT 1");
+    }
+
+    @Test
+    void soIsOneWithTooManyScansOfFiles() {
+        session.sql("CREATE TABLE scanned AS SELECT 1 AS n");
+        String sql = "SELECT sum(n) FROM (%s)".formatted(String.join(" UNION ALL ", Collections.nCopies(20, "%1$s")));
+        session.conf().set("spark.hypercube.planMemory", 4_000_000);
+        try {
+            assertEquals(20, session.sql(sql.formatted("SELECT 1 AS n")).first().getLong(0));
+            assertRefused(sql.formatted("TABLE scanned"));
+        } finally {
+            session.conf().unset("spark.hypercube.planMemory");
+        }
+    }
+
+    /** Each is small when it is made. Replacing the lowest one then multiplies them, to 900 uses. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            VIEW %s AS %s                      # TABLE %s # UNION ALL # SELECT 1 AS n # %s
+            FUNCTION %s() RETURNS INT RETURN %s # %s()     # +         # 1             # SELECT %s
+            """)
+    void soIsOneThatMultipliesWithEachViewOrFunction(
+            String definition, String use, String operator, String one, String query) {
+        BiConsumer<String, String> define =
+                (name, body) -> session.sql("CREATE OR REPLACE TEMP " + definition.formatted(name, body));
+        session.conf().set("spark.hypercube.planMemory", 4_000_000);
+        try {
+            for (String name : List.of("inner", "outer")) {
+                define.accept(name + "_one", one);
+                define.accept(
+                        name + "_many",
+                        String.join(" " + operator + " ", Collections.nCopies(30, use.formatted(name + "_one"))));
+            }
+            define.accept("outer_one", use.formatted("inner_many"));
+            assertRefused(query.formatted(use.formatted("outer_many")));
+        } finally {
+            session.conf().unset("spark.hypercube.planMemory");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT size(collect_list(s)) FROM %s",
+                "SELECT size(collect_set(struct(s))) FROM %s GROUP BY id %% 100",
+                "SELECT length(mode(s)) FROM %s"
+            })
+    void aGroupThatWouldFillTheHeapIsRefused(String template) {
+        assertRefused(template.formatted("(SELECT id, id || space(5000) AS s FROM range(0, 1000000000, 1, 1))"));
+    }
+
+    @Test
+    void soIsOneOfAJoinsTuples() {
+        assertRefused("SELECT size(collect_list(a.id || space(5000) || b.id)) FROM range(20000) a JOIN range(20000) b "
+                + "ON a.id % 9 = b.id % 9");
+    }
+
+    @Test
+    void aLargeGroupThatFitsIsMergedFromItsParts() {
+        String sql = "SELECT size(collect_list(string(id))), median(id % 3) FROM range(0, 600000, 1, 20)";
+        assertEquals("[600000,1.0]", session.sql(sql).first().toString());
     }
 
     @ParameterizedTest

@@ -153,15 +153,17 @@ class StallDetectorTest {
     }
 
     @Test
-    void theAdmissionsLockIsHeld() throws Exception {
-        clients.execute(() -> blockHolding(ServerContext.current().admission()));
-        assertStall("the gateway's admission");
+    void theSchedulersThreadIsStuck() throws Exception {
+        ServerContext.current().scheduler().whenSettled(() -> {
+            block();
+            return null;
+        });
+        assertStall("the scheduler");
     }
 
     @Test
     void theLockThatTheEnginesEndpointNeedsIsHeld() throws Exception {
-        clients.execute(() ->
-                blockHolding(hypercube.spark.driver.DriverRuntime.of(spark).traffic()));
+        clients.execute(() -> blockHolding(ServerContext.current().scheduler()));
         assertStall("the engine's endpoint");
     }
 
@@ -256,9 +258,12 @@ class StallDetectorTest {
     }
 
     private static String dump() throws Exception {
-        return Files.readString(
-                new StallDump(home, ServerContext.current().queries()::live, new SparkMasterClient(spark))
-                        .write("a test"));
+        return Files.readString(new StallDump(
+                        home,
+                        ServerContext.current().queries()::live,
+                        ServerContext.current().scheduler(),
+                        new SparkMasterClient(spark))
+                .write("a test"));
     }
 
     /** Other probes may be stuck behind the same fault, so only the one that is named is asked. */

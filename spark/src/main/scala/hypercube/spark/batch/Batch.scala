@@ -1,5 +1,6 @@
 package hypercube.spark.batch
 
+import java.util.concurrent.atomic.AtomicBoolean
 import java.util.concurrent.locks.ReentrantLock
 
 import scala.concurrent.duration._
@@ -14,13 +15,49 @@ import hypercube.spark.recognise.scans.ScanGraph
  */
 private final class Batch(val hasPriority: Boolean) {
   private val choosing = new ReentrantLock
+  private val isWarm = new AtomicBoolean
   private var unplanned = Vector.empty[ScanGraph]
-  private var planned = Vector.empty[ScanGraph]
-  private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
+  @volatile private var planned = Vector.empty[ScanGraph]
+  @volatile private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
   private var chosenCovers: Option[CoverSelector] = None
   private var standsUntil = Deadline.now
 
-  def expect(join: ScanGraph): Unit = synchronized(unplanned :+= join)
+  /** While more joins are to come, those that have been expected since that was said. */
+  private var heldBack = Option.empty[Vector[ScanGraph]]
+
+  /** Those that had been expected until then. */
+  private var sample = Vector.empty[ScanGraph]
+
+  /** Counts the times that the unplanned joins have been replaced by a whole batch's. */
+  private var epoch = 0
+
+  def expect(join: ScanGraph): Unit = synchronized {
+    if (heldBack.isDefined) heldBack = heldBack.map(_ :+ join) else unplanned :+= join
+  }
+
+  /** As [[hypercube.spark.Hypercube.expectMore]]. */
+  def expectMore(more: Boolean): Unit = synchronized {
+    for (later <- heldBack if !more && later.nonEmpty) {
+      unplanned = sample ++ later
+      epoch += 1
+    }
+    if (more && heldBack.isEmpty) sample = unplanned
+    heldBack = Option.when(more)(heldBack.getOrElse(Vector.empty))
+  }
+
+  /** Those that the next choice of a layout will be for, as far as they are known. */
+  def joinsSoFar: Seq[ScanGraph] = synchronized(unplanned)
+
+  /** Those that the latest choice was for. */
+  def plannedJoins: Seq[ScanGraph] = planned
+
+  /** True for only the first caller. */
+  def claimWarmUp(): Boolean = !isWarm.getAndSet(true)
+
+  def shards: Option[Int] = chosen.toOption.map(_.definition.spec.shards)
+
+  /** The layout of the batch's sample, while one is chosen for the whole batch. It gives way to that one. */
+  def layoutOfSample: Option[ClusterLayout] = chosen.toOption.filter(_ => synchronized(sample.nonEmpty))
 
   /**
    * Chooses again when more joins have been expected. After a while it also does if it has no layout that can be built,
@@ -29,14 +66,14 @@ private final class Batch(val hasPriority: Boolean) {
    * @param choose is given the joins that were expected last
    */
   def layout(choose: Seq[ScanGraph] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
-    val more = synchronized(unplanned)
+    val (more, epochThen) = synchronized((unplanned, epoch))
     if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
       val joins = if (more.nonEmpty) more else planned
       chosen = choose(joins)
       chosenCovers = None
       planned = joins
       standsUntil = Batch.Patience.fromNow
-      synchronized { unplanned = unplanned.drop(more.size) }
+      synchronized(if (epoch == epochThen) unplanned = unplanned.drop(more.size))
     }
     chosen
   }

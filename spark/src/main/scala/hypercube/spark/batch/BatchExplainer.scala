@@ -44,12 +44,19 @@ private[spark] final class BatchExplainer(
       groups.size,
       cores
     )
+    val mostTuples = seconds.max(BatchExplainer.RunawaySeconds) * cores * BatchExplainer.TuplesPerCoreSecond
+    val runaways = for {
+      (names, query) <- groups.zip(explained)
+      tuples = query.blocks.map(_.hubTuples).sum if tuples > mostTuples
+      name <- names
+    } yield name -> Double.box(tuples)
     new BatchPlan(
       preview.toOption.map(_.description).toJava,
       preview.left.toOption.toJava,
       covers.values.toSeq.sortBy(_.head).map(_.asJava).asJava,
       groups.filter(_.size > 1).map(_.asJava).asJava,
       groups.zip(explained).flatMap { case (names, first) => names.map(first.plan.named) }.sortBy(_.name).asJava,
+      new java.util.TreeMap(runaways.toMap.asJava),
       cores,
       Option.when(isEnabled)(seconds).toJavaPrimitive
     )
@@ -97,5 +104,10 @@ private[spark] final class BatchExplainer(
 }
 
 private object BatchExplainer {
+
+  /** A query is warned of if it would take the whole cluster for this long, and for longer than all the others. */
+  private val RunawaySeconds = 60.0
+  private val TuplesPerCoreSecond = 1e8
+
   private final case class Explained(plan: BatchPlan.Query, blocks: Seq[BlockPreview], cost: Double)
 }

@@ -1,58 +1,76 @@
 package hypercube.spark.batch
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
-import java.util.concurrent.atomic.AtomicInteger
+import hypercube.core.tile.ColumnarRows
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.annotation.tailrec
 import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
 import scala.concurrent.duration._
-import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.report.LayoutEstimate
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, LayoutBudget}
-import hypercube.spark.recognise.PlanEquivalence
+import hypercube.spark.recognise.{PlanEquivalence, TableSnapshot}
 import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.classic.SparkSession
 import org.slf4j.LoggerFactory
 
 /**
- * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. One that is lost
- * is built again when a query asks for it. Each generation has the same rows in the same shards.
+ * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. Each generation
+ * has the same rows in the same shards, and builds only those that its members do not have from the one before.
+ *
+ * When a generation is lost, queries wait for the next. When executors come or change their speed, the next is built in
+ * the background, and the queries on the old one go on there.
  */
 private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
   private val id = runtime.scheduler.newShuffleId()
   private var buildings = 0
   private val brokenInARow = new AtomicInteger
-  private var users = 0
+
+  /** How many there are, by the number of buildings when they began. */
+  private val users = mutable.Map.empty[Int, Int]
   private var usersWithPriority = 0
   private var isRetired = false
   @volatile private var restsUntil = Deadline.now
   @volatile private var claimedUntil = Deadline.now
 
-  /** Executors that could not reach each other, and until when they are left out. */
-  private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
+  private val roster = new LayoutRoster(runtime, definition.spec.shards)
+  private val reductions = new AtomicLong
 
+  /** The latest generation that was built and then lost. */
+  private var estate: Option[LayoutGeneration] = None
+
+  /** Generations that have an heir, each with its number. A user that began before the heir may be about to use it. */
+  private var replaced = List.empty[(Int, LayoutGeneration)]
+
+  private var isReviewed = false
+
+  private val valueCounts = TrieMap.empty[(TableSnapshot, Int), Double]
   private val partners = TrieMap.empty[TableProbe, Int]
+  private val smallTables = TrieMap.empty[TableSnapshot, ColumnarRows]
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
   private var predicates = 0L
+
+  val appends = new LayoutAppends(this)
 
   /** None unless it is built and whole. */
   def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
 
   /** As [[ready]], for a query that is to use it. */
   def readyWithin(budget: LayoutBudget): Option[LayoutGeneration] =
-    synchronized(ready.filter(_ => budget.admits(id, buildings)))
+    synchronized(ready.filter(_ => budget.admits(id, buildings)).tapEach(_ => startReviews()).headOption)
 
   def tellTo(budget: LayoutBudget): Unit = budget.tell(id, definition.estimate)
 
   /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
   def isWorthAwaiting: Boolean = restsUntil.isOverdue()
 
-  def isInUse: Boolean = synchronized(users > 0)
+  def isInUse: Boolean = synchronized(users.nonEmpty)
 
   def isUsedWithPriority: Boolean = synchronized(usersWithPriority > 0)
 
@@ -66,12 +84,9 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
    * pays for. Tries that move no row are free, and several are made.
    */
   def generation(budget: LayoutBudget): CompletableFuture[LayoutGeneration] = synchronized {
-    val isGone = current.forall(building => building.isDone && built(building).forall(_.isLost))
     if (budget.admits(id, if (isGone) buildings + 1 else buildings)) {
-      if (isGone) {
-        buildings += 1
-        current = Some(CompletableFuture.supplyAsync(() => build(ClusterLayout.Tries), ClusterLayout.inBackground))
-      }
+      if (isGone) startBuilding()
+      startReviews()
       current.get.whenComplete { (_, failure) =>
         Option(failure).map(_.getCause).collect { case broken: BrokenBuildingException =>
           budget.waste(broken.takeRows())
@@ -84,15 +99,16 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   }
 
   /** Keeps it from being dropped, even if it is retired, until the result is closed. */
-  def use(hasPriority: Boolean): AutoCloseable = {
+  def use(hasPriority: Boolean): AutoCloseable = synchronized {
+    val since = buildings
     def count(more: Int): Unit = {
-      users += more
+      users.updateWith(since)(before => Some(before.getOrElse(0) + more).filter(_ > 0))
       if (hasPriority) {
         usersWithPriority += more
         claim()
       }
     }
-    synchronized(count(1))
+    count(1)
     () => change(count(-1))
   }
 
@@ -117,42 +133,125 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   def mostPartners(session: SparkSession, probe: TableProbe): Int =
     partners.getOrElseUpdate(probe, KeyStatistics.mostPartners(session, probe))
 
-  private def change(update: => Unit): Unit = synchronized {
-    update
-    current.filter(_ => isRetired && users == 0).tapEach(_ => current = None)
-  }.foreach(_.thenAccept(_.lose("The layout has made room for another")))
+  def fewValues(session: SparkSession, table: TableSnapshot, column: Int): Double =
+    valueCounts.getOrElseUpdate(table -> column, KeyStatistics.fewValues(session, table, column))
+
+  /** All the rows of one of its small tables, which the driver then keeps. */
+  def rowsOf(table: LaidOutTable): ColumnarRows = smallTables.getOrElseUpdate(table.copies.table, table.collect())
+
+  private def change(update: => Unit): Unit = {
+    val (dropped, unused) = synchronized {
+      update
+      val dropped = if (isRetired && users.isEmpty) current ++ estate.map(CompletableFuture.completedFuture(_)) else Nil
+      if (dropped.nonEmpty) {
+        current = None
+        estate = None
+      }
+      val (unused, used) = replaced.partition { case (number, _) => users.keys.forall(_ > number) }
+      replaced = used
+      (dropped, unused)
+    }
+    dropped.foreach(_.thenAccept(_.lose("The layout has made room for another")))
+    unused.foreach(_._2.drain())
+  }
+
+  private def isGone: Boolean = current.forall(building => building.isDone && built(building).forall(_.isLost))
+
+  private def startBuilding(): Unit = {
+    estate = current.flatMap(built).orElse(estate)
+    val predecessor = estate
+    buildings += 1
+    current = Some(CompletableFuture.supplyAsync(() => build(predecessor, ClusterLayout.Tries), ClusterLayout.building))
+  }
+
+  /** A query outside a batch builds nothing, so a layout that has kept most of its executors is mended unasked. */
+  private def mend(): Unit = ClusterLayout.reviewing.execute { () =>
+    val alive = runtime.scheduler.executors
+    def isWorthMending(lost: LayoutGeneration) =
+      lost.canBeInherited && 2 * lost.executors.count(alive) > lost.executors.size
+    synchronized(if (isGone && !isRetired && current.flatMap(built).exists(isWorthMending)) startBuilding())
+  }
+
+  /** Reviews follow each other for as long as the layout is in use. */
+  private def startReviews(): Unit = if (!isReviewed) {
+    isReviewed = true
+    reviewAfter(ClusterLayout.ReviewPause)
+  }
+
+  private def reviewAfter(pause: FiniteDuration): Unit =
+    CompletableFuture.delayedExecutor(pause.toMillis, TimeUnit.MILLISECONDS, ClusterLayout.reviewing).execute { () =>
+      val start = Deadline.now
+      val hasFailed = ready.exists { serving =>
+        val failure = Try(review(serving)).failed.toOption.filterNot(_ => serving.isLost)
+        failure.foreach(cause => ClusterLayout.log.warn(s"A layout's shards were not moved: ${cause.getMessage}"))
+        failure.isDefined
+      }
+      // Moving shards gets a third of the time at most.
+      val next = if (hasFailed) ClusterLayout.Rest else ((Deadline.now - start) * 2).min(ClusterLayout.Rest)
+      synchronized {
+        isReviewed = isInUse && !isGone
+        if (isReviewed) reviewAfter(next.max(ClusterLayout.ReviewPause))
+      }
+    }
+
+  /** Moves shards if other executors should hold them, or the same in other numbers. */
+  private def review(serving: LayoutGeneration): Unit = {
+    serving.logWaiting()
+    val isUnbalanced = serving.executors.size > 1 && roster.measure(serving)
+    val executors = roster.choose(serving.executors)
+    if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
+      val heir = buildOn(executors, Some(serving))
+      var isUsed = false
+      change {
+        isUsed = current.flatMap(built).contains(serving)
+        if (isUsed) {
+          replaced ::= buildings -> serving
+          buildings += 1
+          current = Some(CompletableFuture.completedFuture(heir))
+        }
+      }
+      if (!isUsed) heir.lose("Another generation has taken its place")
+    }
+  }
 
   private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
     Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
 
-  @tailrec private def build(tries: Int): LayoutGeneration = Try(buildOnce()) match {
+  @tailrec private def build(predecessor: Option[LayoutGeneration], tries: Int): LayoutGeneration = Try {
+    val holders = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound)
+    val executors = roster.choose(holders)
+    if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
+    buildOn(executors, predecessor.filter(_.canBeInherited))
+  } match {
     case Success(generation) =>
+      predecessor.foreach(_.lose("The layout has been mended"))
       brokenInARow.set(0)
       generation
     case Failure(broken: BrokenBuildingException) =>
       ClusterLayout.log.warn(broken.getMessage)
-      if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) restsUntil = ClusterLayout.Rest.fromNow
+      if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) giveUp(predecessor)
       else Thread.sleep(ClusterLayout.RetryPause.toMillis)
       throw broken
     case Failure(cause) =>
       ClusterLayout.log.warn(s"A layout could not be built: ${cause.getMessage}")
       if (tries == 1 || runtime.context.isStopped) {
-        restsUntil = ClusterLayout.Rest.fromNow
+        giveUp(predecessor)
         throw new LayoutLostException(s"The layout could not be built: ${cause.getMessage}")
       }
       Thread.sleep(ClusterLayout.RetryPause.toMillis)
-      build(tries - 1)
+      build(predecessor, tries - 1)
   }
 
-  private def buildOnce(): LayoutGeneration = {
-    val all = runtime.greetExecutors().keys.toSeq.sorted
-    val sound = all.filterNot(executor => cutOff.get(executor).exists(_.hasTimeLeft()) || runtime.isSlow(executor))
-    // A single member has no link that could fail.
-    val executors = (if (sound.nonEmpty) sound else all.take(1)).take(definition.spec.shards)
+  /** The fault may lie in what is inherited, so the next try begins from nothing. */
+  private def giveUp(predecessor: Option[LayoutGeneration]): Unit = {
+    restsUntil = ClusterLayout.Rest.fromNow
+    predecessor.foreach(_.lose("The layout could not be mended"))
+  }
+
+  private def buildOn(executors: Seq[String], predecessor: Option[LayoutGeneration]): LayoutGeneration = {
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
-    val generation =
-      new LayoutGeneration(runtime, definition, executors, _.foreach(cutOff(_) = ClusterLayout.Rest.fromNow))
-    generation.build()
+    val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
+    generation.build(predecessor)
     generation
   }
 }
@@ -161,13 +260,17 @@ private object ClusterLayout {
   private val Tries = 4
   private val RetryPause = 1.second
   private val Rest = 1.minute
+  private val ReviewPause = 3.seconds
   private val Claim = 1.minute
   private val RememberedPredicates = 4096
   private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
 
+  private val building = inBackground("hypercube-layout")
+  private val reviewing = inBackground("hypercube-review")
+
   /** The thread does not inherit the local properties of a query, whose end would cancel the layout's jobs. */
-  private val inBackground: java.util.concurrent.Executor = { work =>
-    val thread = new Thread(null, work, "hypercube-layout", 0, false)
+  private def inBackground(name: String): java.util.concurrent.Executor = { work =>
+    val thread = new Thread(null, work, name, 0, false)
     thread.setDaemon(true)
     thread.setContextClassLoader(Thread.currentThread.getContextClassLoader)
     thread.start()

@@ -3,10 +3,10 @@ package hypercube.spark.batch
 import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
-import hypercube.core.layout.LayoutStorage
+import hypercube.core.layout.{LayoutBuilder, LayoutStorage}
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
 import hypercube.spark.executor.ExecutorRuntime
-import hypercube.spark.recognise.TableSnapshot
+import hypercube.spark.recognise.{RowOrigins, TableSnapshot}
 import hypercube.spark.recognise.scans.ScanGraph
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
@@ -21,6 +21,9 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
 
   /** What a shard is meant to take while it is built. Every core builds one at once, in a quarter of the memory. */
   def shardBytes: Long = (executorBytes * executors / cores / 4).min(executorBytes / 8).min(1L << 29)
+
+  /** What the largest shard may take while it is built. */
+  def workspaceBytes: Long = LayoutBuilder.workspaceBytes(executorBytes)
 
   /**
    * What is left for building a layout again after one fault. A broken link rules out the executors at both its ends.
@@ -67,6 +70,15 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     layouts.filter(layout => layout.ready.isDefined && held(layout) > 0).maxByOption(held)
   }
 
+  /** The same, where a table also counts if it has only been appended to since it was laid out. */
+  def readyForOrBefore(tables: Set[TableSnapshot]): Option[ClusterLayout] = {
+    def held(layout: ClusterLayout) = {
+      val same = tables.count(layout.definition.indexOf(_).isDefined)
+      (same + tables.count(layout.appends.to(_).isDefined), same)
+    }
+    layouts.filter(layout => layout.ready.isDefined && held(layout)._1 > 0).maxByOption(held)
+  }
+
   def isEmpty: Boolean = layouts.isEmpty
 
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
@@ -75,15 +87,15 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     try {
       val cluster = clusterSize
       capacity = cluster
-      val layout = findOrDesign(session, joins, cluster, conf)
-      layout.foreach(keep(_, batchOf(session).forall(_.hasPriority)))
+      val layout = findOrDesign(session, joins, cluster, conf, takesAppends = asksWhatIsNew(joins))
+      layout.foreach(keep(_, batchOf(session).forall(_.hasPriority), batchOf(session).flatMap(_.layoutOfSample)))
       layout
     } finally designing.unlock()
   }
 
-  /** What [[layoutFor]] would give now. It gets no place in memory, and takes none from another. */
+  /** What [[layoutFor]] would give now, if no layout took in appends. It gets no place in memory, and takes none from another. */
   def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
-    findOrDesign(session, joins, clusterSize, conf)
+    findOrDesign(session, joins, clusterSize, conf, takesAppends = false)
 
   /**
    * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
@@ -91,32 +103,49 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
    *
    * A batch that has priority gives way only to others that have it, and its layout keeps its place between its queries.
    * The queries on a layout that it displaces go on, and until they end the batches without priority get no new layout.
+   *
+   * @param replaced one that the same batch has no more use for, beyond the queries that are running
    */
-  def keep(wanted: ClusterLayout, hasPriority: Boolean): Boolean = synchronized {
-    displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
-    val (used, idle) = layouts.filter(_ ne wanted).partition { layout =>
-      if (hasPriority) layout.isUsedWithPriority else layout.isInUse || layout.isClaimed
+  def keep(wanted: ClusterLayout, hasPriority: Boolean, replaced: Option[ClusterLayout] = None): Boolean =
+    synchronized {
+      displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
+      val (used, idle) = layouts.filter(_ ne wanted).partition { layout =>
+        !replaced.contains(layout) && (if (hasPriority) layout.isUsedWithPriority
+                                       else layout.isInUse || layout.isClaimed)
+      }
+      val all = wanted :: used ::: idle.sortBy(!_.isInUse)
+      def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
+      val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
+      val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
+      val hasRoom = kept.size > used.size && (hasPriority || displaced.isEmpty)
+      if (hasRoom) {
+        layouts = kept
+        wanted.reinstate()
+        dropped.foreach(_.retire())
+        displaced ++= dropped.filter(_.isInUse)
+      }
+      if (hasPriority) wanted.claim()
+      layouts.contains(wanted)
     }
-    val all = wanted :: used ::: idle.sortBy(!_.isInUse)
-    def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
-    val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
-    val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
-    val hasRoom = kept.size > used.size && (hasPriority || displaced.isEmpty)
-    if (hasRoom) {
-      layouts = kept
-      wanted.reinstate()
-      dropped.foreach(_.retire())
-      displaced ++= dropped.filter(_.isInUse)
-    }
-    if (hasPriority) wanted.claim()
-    layouts.contains(wanted)
-  }
 
-  private def findOrDesign(session: SparkSession, joins: Seq[ScanGraph], cluster: ClusterSize, conf: HypercubeConf) = {
+  /** Such queries touch few rows, so building a layout again would be much of their work. For others it soon pays. */
+  private def asksWhatIsNew(joins: Seq[ScanGraph]): Boolean =
+    2 * joins.count(_.atoms.exists(_.read.table.columns.exists(RowOrigins.isAskedSince))) >= joins.size
+
+  private def findOrDesign(
+      session: SparkSession,
+      joins: Seq[ScanGraph],
+      cluster: ClusterSize,
+      conf: HypercubeConf,
+      takesAppends: Boolean) = {
     val wanted = LayoutDesigner.copies(session, joins)
-    val known = layouts.filter(_.isWorthAwaiting).find { layout =>
-      wanted.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
+    def serves(layout: ClusterLayout, all: Seq[TableCopies]) = layout.isWorthAwaiting &&
+      all.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
       conf.shards.forall(_ == layout.definition.spec.shards)
+    val known = layouts.find(serves(_, wanted)).orElse {
+      layouts.find { layout =>
+        takesAppends && layout.ready.isDefined && serves(layout, wanted.map(layout.appends.inLaidOutTerms))
+      }
     }
     known.toRight(()).left.flatMap { _ =>
       if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")

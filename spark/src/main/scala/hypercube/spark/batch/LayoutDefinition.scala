@@ -1,8 +1,10 @@
 package hypercube.spark.batch
 
+import scala.jdk.CollectionConverters._
+
 import hypercube.core.layout.{LayoutSpec, TableSample}
 import hypercube.core.report.LayoutEstimate
-import hypercube.core.tile.ColumnarRows
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader, TileBlockWriter}
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
 import org.apache.spark.rdd.RDD
@@ -43,9 +45,18 @@ private final case class LaidOutTable(
     census: TableCensus) {
   def rows: Long = copies.table.rows
 
-  def bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
+  lazy val bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
     sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
   }.sum
+
+  /** Brings its rows to the driver, by a Spark job. */
+  def collect(): ColumnarRows = {
+    val columns = copies.columns.indices.toArray
+    val blocks = scan.filter(_.size > 0).map { rows =>
+      new TileBlockWriter().write(0, rows, columns, Array.range(0, rows.size), new Array(rows.size), 0, rows.size)
+    }
+    TileBlockReader.read(blocks.collect().toSeq.map(TileBlock.of(_, 0)).asJava, columns, 0)
+  }
 
   /** Without the copy that is least used, which is the last. None if that is the only one. */
   def withOneCopyLess: Option[LaidOutTable] =
@@ -75,6 +86,8 @@ private final case class LayoutDefinition(
   def bytes: Long = tables.map(_.bytes).sum
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
+
+  def keysOf(table: TableSnapshot): Seq[TableKey] = indexOf(table).toSeq.flatMap(tables(_).copies.keys)
 
   def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table.id == table.id)).filter(_ >= 0)
 }

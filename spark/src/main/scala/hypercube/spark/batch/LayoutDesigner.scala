@@ -2,16 +2,14 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.layout.{LayoutSpec, TableSample}
-import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{KeyWords, SessionSettings, WordTypes}
-import hypercube.spark.driver.{HypercubeConf, InputScans}
-import hypercube.spark.executor.MessageSerializer
+import hypercube.core.layout.LayoutSpec
+import hypercube.spark.codegen.{SessionSettings, WordTypes}
+import hypercube.spark.driver.HypercubeConf
 import hypercube.spark.recognise.scans.{Hop, ScanGraph, TableHop}
-import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
-import org.apache.spark.TaskContext
-import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
+import hypercube.spark.recognise.{RowOrigins, TableKey, TableRead, TableSnapshot}
+import org.apache.spark.sql.catalyst.expressions.BoundReference
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.types.StringType
 
 /** Chooses a layout from what a batch joins on: which copies of which tables, with which columns, in how many shards. */
 private object LayoutDesigner {
@@ -21,8 +19,6 @@ private object LayoutDesigner {
 
   /** A copy costs about as much as a dozen reductions, so beyond the first a key must be in this part of the joins. */
   private val WorthACopy = 0.005
-
-  private val SampledSplits = 4
 
   /** A shard's bitmap then fits a core's cache. */
   private val LargestShardRows = 1500000L
@@ -36,15 +32,27 @@ private object LayoutDesigner {
   /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
   private val GroupingsWorthACopy = 3
 
+  /** Building a copy costs about as much as so many scans of a table's files. */
+  private val ReadersWorthACopy = 4
+
   def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
     val joined = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
-    val wanted = joined ++ groupKeys(session, queries, joined)
+    val keyed = joined ++ groupKeys(session, queries, joined)
+    val wanted = keyed ++ anyKeys(session, queries, keyed.map(_.table).toSet)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
+    val (scanning, others) = queries.partition(_.onlyScans)
+    val (scanned, needed) = (readersOfColumns(scanning), readersOfColumns(others))
     val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
     wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
-      val words = table.columns.indices.filter(column => WordTypes.hold(table.columns(column).dataType))
-      val columns = reads(table).flatMap(neededColumns) ++ (if (words.size <= NarrowColumns) words else Nil)
+      val words = table.columns.zipWithIndex.collect {
+        case (column, ordinal) if WordTypes.hold(column.dataType) && !RowOrigins.isColumn(column) => ordinal
+      }
       val keys = chosenKeys(uses, queries.size)
+      // A column that a few plain scans read is not worth its room in every copy.
+      val read = reads(table).flatMap(neededColumns).filter { column =>
+        table.rows <= SmallTableRows || needed(table -> column) > 0 || scanned(table -> column) >= ReadersWorthACopy
+      }
+      val columns = read ++ keys.flatMap(_.columns.map(_._1)) ++ (if (words.size <= NarrowColumns) words else Nil)
       // A key's rows all have the same value in each of its parts.
       val parts = keys.filter(_.columns.size > 1).flatMap(_.columns.map(_._1))
       val order = mostFrequent(measures.getOrElse(table, Nil).filterNot(parts.contains)).headOption.map(_._1)
@@ -82,7 +90,7 @@ private object LayoutDesigner {
       wanted: Seq[TableCopies],
       cluster: ClusterSize,
       conf: HypercubeConf): Either[String, LayoutDefinition] = {
-    val sampled = wanted.map(sample(session, _))
+    val sampled = TableSurvey.of(session, wanted, cluster)
     lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
     def spare(tables: Seq[LaidOutTable]) =
       cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
@@ -100,16 +108,6 @@ private object LayoutDesigner {
     )
   }
 
-  private def sample(session: SparkSession, copies: TableCopies): LaidOutTable = {
-    val scan = InputScans.rows(session, copies.table.relation.get, copies.columns.map(copies.table.columns), None)
-    val sampled = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).toSet
-    val survey = surveyor(copies.keys.map(_.word(copies.columnOf(_).get)), sampled)
-    val splits =
-      session.sparkContext.runJob(scan, survey).map(MessageSerializer.read[(Option[TableSample], TableCensus)])
-    val sample = splits.flatMap(_._1).foldLeft(TableSample.none(copies.columns.size))(_.and(_))
-    LaidOutTable(copies, scan, sample, splits.map(_._2).foldLeft(TableCensus.Empty)(_.and(_)))
-  }
-
   /** It drops the one that frees most bytes for each query that joins on its key. */
   private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {
     val loser = tables.maxBy { table =>
@@ -123,10 +121,9 @@ private object LayoutDesigner {
 
   /** A key with few values, such as a currency, would crowd a few shards and thin nothing. */
   private def withManyValues(session: SparkSession, uses: Seq[KeyUse]): Seq[KeyUse] = {
-    val even = uses.groupMap(_.table)(_.key).transform { (table, keys) =>
-      if (table.rows <= SmallTableRows) keys.distinct else KeyStatistics.withManyValues(session, table, keys.distinct)
-    }
-    uses.filter(use => even(use.table).contains(use.key))
+    val large = uses.filter(_.table.rows > SmallTableRows)
+    val even = KeyStatistics.withManyValues(session, large.map(use => use.table -> use.key))
+    uses.filter(use => use.table.rows <= SmallTableRows || even(use.table -> use.key))
   }
 
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
@@ -175,13 +172,40 @@ private object LayoutDesigner {
           unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsComputed = false))
         }
         .distinct)
-    val worthIt = mostFrequent(uses).collect {
-      case (use, count)
-          if count >= GroupingsWorthACopy && KeyStatistics.withManyValues(session, use.table, Seq(use.key)).nonEmpty =>
-        use
+    val frequent = mostFrequent(uses).collect {
+      case (use, count) if count >= GroupingsWorthACopy => use.table -> use.key
     }
-    uses.filter(worthIt.contains)
+    val worthIt = KeyStatistics.withManyValues(session, frequent)
+    uses.filter(use => worthIt(use.table -> use.key))
   }
+
+  /**
+   * A key for each table that has none yet, and that is often read or is small. Any column will do that spreads its rows.
+   * A small table is worth laying out only beside others.
+   */
+  private def anyKeys(session: SparkSession, queries: Seq[ScanGraph], keyed: Set[TableSnapshot]): Seq[KeyUse] = {
+    val reads = queries.flatMap(_.atoms.map(_.read).distinctBy(_.table)).groupBy(_.table)
+    // Stages that are joined to each other can be laid out only if there is a layout.
+    val isNeededForStages =
+      keyed.isEmpty && queries.flatMap(keysOf).exists(use => use.table.isComputed && use.meetsComputed)
+    for {
+      (table, own) <- reads.toSeq if !keyed(table) && !table.isComputed
+      isSmall = table.rows <= SmallTableRows
+      if (if (isSmall) keyed.nonEmpty else own.size >= ReadersWorthACopy || isNeededForStages)
+      columns = mostFrequent(own.flatMap(neededColumns)).map { case (at, _) => at -> table.columns(at).dataType }
+      keys = columns
+        .filter(column => WordTypes.areExact(column._2) || column._2 == StringType)
+        .map(Seq(_))
+        .map(TableKey)
+      even = KeyStatistics.withManyValues(session, keys.filterNot(_ => isSmall).map(table -> _))
+      key <- keys.find(key => isSmall || even(table -> key))
+    } yield KeyUse(table, key, meetsComputed = false)
+  }
+
+  private def readersOfColumns(queries: Seq[ScanGraph]): Map[(TableSnapshot, Int), Int] = queries
+    .flatMap(_.atoms.flatMap(atom => neededColumns(atom.read).map(atom.read.table -> _)).distinct)
+    .groupMapReduce(identity)(_ => 1)(_ + _)
+    .withDefaultValue(0)
 
   /**
    * The columns that a bound compares with another row's. A time counts twice, since a row's other times mostly lie near
@@ -200,17 +224,6 @@ private object LayoutDesigner {
 
   private def mostFrequent[T](items: Seq[T]): Seq[(T, Int)] =
     items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
-
-  /** @param sampled the splits whose first chunks are the sample */
-  private def surveyor(keys: Seq[Expression], sampled: Set[Int]): (TaskContext, Iterator[ColumnarRows]) => Array[Byte] =
-    (task, split) => {
-      val chunks = split.buffered
-      val sample = chunks.headOption.filter(_ => sampled(task.partitionId())).map { rows =>
-        TableSample.of(rows, keys.map(KeyWords.of(_, rows)).asJava)
-      }
-      // Spark may send results by Kryo, which cannot write a record.
-      MessageSerializer.write((sample, TableCensus.ofSplit(chunks, keys)))
-    }
 
   /** Every executor gets as many, unless the table is so small that some had better get none. */
   private def shardsFor(table: LaidOutTable, cluster: ClusterSize): Int = {

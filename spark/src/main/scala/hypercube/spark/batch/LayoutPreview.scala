@@ -1,5 +1,6 @@
 package hypercube.spark.batch
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
@@ -8,6 +9,7 @@ import hypercube.core.reduce._
 import hypercube.core.report.{BatchPlan, ReductionFigures}
 import hypercube.core.tile._
 import hypercube.spark.codegen.SessionSettings
+import hypercube.spark.codegen.KeyWords
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
 import hypercube.spark.recognise.scans.ScanGraph
 import hypercube.spark.scope.PlanningLimit
@@ -18,18 +20,26 @@ import org.apache.spark.sql.classic.SparkSession
  * The reduction that one block would have.
  *
  * @param cost by [[BatchCostModel]], without that of the cover
+ * @param hubTuples by [[HubForecast]]
  */
-private final case class BlockPreview(ceilings: ReductionFigures, cover: Option[CoveringQuery], cost: Double)
+private final case class BlockPreview(
+    ceilings: ReductionFigures,
+    cover: Option[CoveringQuery],
+    cost: Double,
+    hubTuples: Double)
 
 /**
  * What a layout would make of a batch's joins. If it has not been built, a sample of its tables stands in for it, so the
  * covering queries may differ a little from those that the batch will get.
+ *
+ * @param sampledSplits how many of each table's splits give that sample
  */
 private final class LayoutPreview(
     session: SparkSession,
     chosen: ClusterLayout,
     joins: Seq[ScanGraph],
-    conf: HypercubeConf) {
+    conf: HypercubeConf,
+    sampledSplits: Int = LayoutPreview.SampledSplits) {
   private val definition = chosen.definition
   private val built = chosen.ready
   private val samples = built.fold(definition.tables.map(sample))(_.samples)
@@ -37,6 +47,8 @@ private final class LayoutPreview(
     TableSummary.of(rows, table.copies.spec.orderColumn)
   })(_.tables)
   private val selectivity = new SampledSelectivity(samples.asJava, PlanningLimit.within(PlanningLimit.ForABatch, _))
+  private val keysOfSamples = mutable.Map.empty[(Int, Int), Array[java.lang.Long]]
+  private val hubs = new HubForecast(selectivity, (table, copy) => sampledKeys(table, copy))
   private val settings = SessionSettings.of(session)
 
   /** It numbers the filters, so that those of a batch that is running on the layout keep their numbers. */
@@ -64,7 +76,7 @@ private final class LayoutPreview(
   def reductionOf(join: ScanGraph): Option[BlockPreview] = planOf(join).map { plan =>
     val cover = covers.flatMap(_.coverFor(plan).toScala)
     val cost = if (cover.isDefined) BatchCostModel.coveredBlock(plan) else BatchCostModel.block(plan, selectivity)
-    BlockPreview(ReductionCeilings.of(plan, cover.toJava, definition.spec.shards), cover, cost)
+    BlockPreview(ReductionCeilings.of(plan, cover.toJava, definition.spec.shards), cover, cost, hubs.tuples(plan))
   }
 
   private def planOf(join: ScanGraph): Option[ReductionPlan] =
@@ -72,9 +84,19 @@ private final class LayoutPreview(
       .filter(_.hasLinks)
       .map(_.plan(tables, LayoutPreview.AnyLimits))
 
+  private def sampledKeys(table: Int, copy: Int): Array[java.lang.Long] = keysOfSamples.getOrElseUpdate(
+    (table, copy), {
+      val (copies, rows) = (definition.tables(table).copies, samples(table))
+      val key = copies.keys(copy)
+      val parts = key.columns.map { case (column, _) => rows.columns()(copies.columns.indexOf(column)) }
+      val words = KeyWords.of(key.word(copies.columns.indexOf), rows)
+      Array.tabulate(rows.size)(row => if (parts.exists(_.isNull(row))) null else Long.box(words(row)))
+    }
+  )
+
   /** By a Spark job, which reads the first chunk of splits from all over the table. */
   private def sample(table: LaidOutTable): ColumnarRows = {
-    val splits = RowSets.evenlySpaced(LayoutPreview.SampledSplits, table.scan.getNumPartitions).toSeq
+    val splits = RowSets.evenlySpaced(sampledSplits, table.scan.getNumPartitions).toSeq
     val sampler = LayoutPreview.sampler(LayoutPreview.SampledRows / splits.size.max(1))
     val blocks = session.sparkContext.runJob(table.scan, sampler, splits).toSeq.flatten
     TileBlockReader.read(blocks.map(TileBlock.of(_, 0)).asJava, table.copies.columns.indices.toArray, 0)

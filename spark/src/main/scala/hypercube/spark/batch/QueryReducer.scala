@@ -1,8 +1,10 @@
 package hypercube.spark.batch
 
+import hypercube.spark.recognise.CubeJoin
 import java.util.concurrent.ExecutionException
 
 import scala.annotation.tailrec
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
@@ -11,8 +13,8 @@ import scala.util.control.NonFatal
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
-import hypercube.spark.recognise.RepeatedChoices
-import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, PossibleErrors, ScanGraph}
+import hypercube.spark.recognise.{SharedSubplan, UnsharedChoices}
+import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, PossibleErrors, ProbeOrder, ScanGraph, WantedGroups}
 import hypercube.spark.scope.{PlanningLimit, QueryScope}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
@@ -23,13 +25,16 @@ import org.apache.spark.sql.hypercube.PlanInternals
  * Reduces the scans of one query, and gives its plan over what is left.
  *
  * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
- * query reads its tables itself. So does one that has [[RepeatedChoices]].
+ * query reads its tables itself.
+ *
+ * @param mostRows bounds the rows of a plan over survivors
  */
 private[spark] final class QueryReducer(
     session: SparkSession,
     scope: QueryScope,
     conf: HypercubeConf,
-    listener: QueryListener) {
+    listener: QueryListener,
+    mostRows: LogicalPlan => Double) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
@@ -37,10 +42,10 @@ private[spark] final class QueryReducer(
   private val settings = SessionSettings.of(session)
   private val progress = new ReductionProgress
 
-  def reduce(optimised: LogicalPlan): Option[ReducedPlan] = {
-    val opened = OpenedPlan.of(session, optimised)
+  /** @param opened by [[OpenedPlan]] */
+  def reduce(opened: LogicalPlan): Option[ReducedPlan] = {
     val graph = ScanGraph.hopedFor(opened)
-    Option.unless(graph.isEmpty || RepeatedChoices.existIn(optimised))(listener.follow(progress)).flatMap { _ =>
+    Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
       val outcome = reduce(opened, graph)
       outcome.left.foreach(_.foreach(progress.declined))
       outcome.toOption
@@ -50,18 +55,27 @@ private[spark] final class QueryReducer(
   /** The reduced plan, or a note on why there is none if that may surprise. */
   private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
-      layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
-      folded = if (listener.canTellEstimate) new ScalarSubqueries(session, scope).foldedInto(opened) else opened
-      reduced <- Using.resource(layout.use(hasPriority))(_ =>
-        reduce(folded, layout, QueryReducer.Tries, isRepeat = false))
+      layout <- layoutFor(opened).filterOrElse(found => mayHelp(graph, found) || hasGrown(graph, found), None)
+      folded =
+        if (listener.canTellEstimate) new ScalarSubqueries(session, scope, listener).foldedInto(opened) else opened
+      reduced <- Using.resource(layout.use(hasPriority)) { _ =>
+        val (split, appended) = layout.appends.split(session, folded)
+        reduce(split, appended, layout, QueryReducer.Tries, isRepeat = false)
+      }
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
   } finally progress.end()
 
+  private def hasGrown(graph: ScanGraph, layout: ClusterLayout): Boolean =
+    graph.atoms.exists(atom => layout.appends.to(atom.read.table).isDefined)
+
   private def mayHelp(graph: ScanGraph, layout: ClusterLayout): Boolean =
-    new ReductionPlanner(graph, layout, layout.definition, settings).isOfUse ||
+    isOfUse(new ReductionPlanner(graph, layout, layout.definition, settings)) ||
       LayoutDesigner.temporaryCopies(graph, layout.definition).nonEmpty
+
+  /** A batch's query reads the layout in any case, since that is far cheaper than its tables' files. */
+  private def isOfUse(planner: ReductionPlanner): Boolean = planner.isOfUse || batch.isDefined && planner.readsLayout
 
   /** Only a query of a batch waits for a layout. */
   private def layoutFor(opened: LogicalPlan): Either[Option[String], ClusterLayout] = batch match {
@@ -74,7 +88,7 @@ private[spark] final class QueryReducer(
         .filterOrElse(cache.keep(_, hasPriority), "other batches are using the memory for layouts")
         .left
         .map(Some(_))
-    case None => cache.readyFor(OpenedPlan.tablesOf(opened).toSet).toRight(None)
+    case None => cache.readyForOrBefore(OpenedPlan.tablesOf(opened).toSet).toRight(None)
   }
 
   private def choose(joins: Seq[ScanGraph]): Either[String, ClusterLayout] =
@@ -87,6 +101,7 @@ private[spark] final class QueryReducer(
 
   @tailrec private def reduce(
       opened: LogicalPlan,
+      appended: Seq[AppendedRows],
       layout: ClusterLayout,
       tries: Int,
       isRepeat: Boolean): Either[Option[String], ReducedPlan] = {
@@ -95,21 +110,25 @@ private[spark] final class QueryReducer(
         layout.tellTo(listener.layouts)
         if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout()
         val generation =
-          if (batch.isDefined) Some(layout.generation(listener.layouts).get()) else layout.readyWithin(listener.layouts)
+          if (batch.isDefined) Some(awaitGeneration(layout)) else layout.readyWithin(listener.layouts)
         progress.end()
         Right(for {
           built <- generation.toRight(None)
           errors = possibleErrors(layout.definition, built)
-          graph = ScanGraph.of(opened, errors)
+          graph = new SmallTableFilters(ScanGraph.of(opened, errors), layout, settings).result
           _ <- Either.cond(
             listener.canTellEstimate || LayoutDesigner.temporaryCopies(graph, layout.definition).isEmpty,
             (),
             Some("an input would have to be computed before the query has its estimate")
           )
-          tables = QueryTables.of(opened, graph, layout, built, scope, listener)
-          planner = new ReductionPlanner(graph, layout, tables.definition, settings)
-          _ <- Either.cond(planner.isOfUse, (), tables.notes.lastOption)
-          reduced <- reduceOn(opened, planner, errors, tables, layout, built, isRepeat)
+          grown = appended.map(layout.appends.tableOf(session, _, built))
+          fewRows = if (ProbeOrder.isAllowedIn(session)) conf.fewRows else Long.MaxValue
+          tables = QueryTables.of(opened, graph, grown, layout, built, scope, listener, fewRows)
+          options = new JoinOptions(session, conf, layout)
+          copies = options.copiesFor(opened, tables.definition)
+          planner = new ReductionPlanner(graph, layout, tables.definition, settings, Some(copies))
+          _ <- Either.cond(isOfUse(planner) || tables.hasStageInPlace, (), tables.notes.lastOption)
+          reduced <- reduceOn(opened, planner, options, errors, tables, layout, built, isRepeat)
         } yield reduced)
       } catch {
         case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting =>
@@ -117,8 +136,16 @@ private[spark] final class QueryReducer(
       }
     outcome match {
       case Right(decided) => decided
-      case Left(loss) => reduce(opened, layout, tries - 1, isRepeat || !loss.isInstanceOf[BrokenBuildingException])
+      case Left(loss) =>
+        reduce(opened, appended, layout, tries - 1, isRepeat || !loss.isInstanceOf[BrokenBuildingException])
     }
+  }
+
+  private def awaitGeneration(layout: ClusterLayout): LayoutGeneration = {
+    val building = layout.generation(listener.layouts)
+    if (!building.isDone) batch.foreach(BatchLookahead.whileBuilding(session, _, layout, conf))
+    scope.failIfStopped()
+    building.get()
   }
 
   private def possibleErrors(definition: LayoutDefinition, generation: LayoutGeneration) =
@@ -129,6 +156,7 @@ private[spark] final class QueryReducer(
   private def reduceOn(
       opened: LogicalPlan,
       planner: ReductionPlanner,
+      options: JoinOptions,
       errors: PossibleErrors,
       tables: QueryTables,
       layout: ClusterLayout,
@@ -140,7 +168,7 @@ private[spark] final class QueryReducer(
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
-    val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty)
+    val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty && planner.atoms.nonEmpty)
     val cover = covers.flatMap(_.coverFor(linked).toScala)
     val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
@@ -155,26 +183,56 @@ private[spark] final class QueryReducer(
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
     val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns, listener))
-    val survivors = new Survivors(runtime, planner, reduction, run, stringBytes)
+    val survivors = new Survivors(runtime, planner, reduction, run, stringBytes, listener.sent(0, _))
     scope.hold(survivors.lease)
     val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
-    val placement = new SurvivorPlacement(planner, run.result, stringBytes, errors, cellBytes)
-    // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
-    val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
-    if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
-      run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
-      val reduced = ReducedPlan.of(opened, survivors, placement)
+    val placement =
+      new SurvivorPlacement(
+        planner,
+        run.result,
+        stringBytes,
+        errors,
+        cellBytes,
+        gridCost * QueryReducer.SingleCellPaths,
+        options.mostGatheredRows(opened, planner.keyedScans))
+    val joins = options.placement(errors, new RowSpread(mostRows))
+    val reduced = ReducedPlan.of(opened, survivors, placement, joins)
+    // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
+    // groupings below it would then have to be reduced again, each by itself.
+    val blocks = opened.collect { case open: OpenBlock => open }
+    val mayFold = !reduced.hasJoinedHops && !costsLessThanTheFiles(planner, run.result) && reduced.plan.exists(
+      _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
+      blocks.forall(_.children.forall(OpenedPlan.onlyScans))
+    // A covered reduction has counted only the rows that its cover had left.
+    def filteredRows = covers
+      .filter(_ => covering.isDefined)
+      .fold(run.result.filteredRows)(sampled => plan.atoms.asScala.map(sampled.filteredRows).sum)
+    if (!mayFold || placement.gathersAll || conf.features.eager ||
+      run.result.rows < QueryReducer.WorthReadingSurvivors * filteredRows) {
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
         Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.")
       progress.left(
         new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result, covers.filter(_ => covering.isDefined)))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
+      survivors.probed.foreach(listener.follow)
       Right(reduced)
     } else {
       reduction.release()
       Left(Some(s"semi-joins ${QueryReducer.describe(run.result)}"))
     }
   }
+
+  /** On one machine, where the rows that a fold saves would cross no network. */
+  private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult): Boolean =
+    session.sparkContext.isLocal && {
+      val byTable =
+        planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
+      val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
+      result.rows < byTable.map { case (table, rows) =>
+        (if (withStrings(table)) QueryReducer.WorthReadingStrings
+         else QueryReducer.WorthReadingSurvivors) * table.rows + rows
+      }.sum
+    }
 
   private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
     batch
@@ -218,12 +276,17 @@ private[spark] final class QueryReducer(
   private def limits(layout: ClusterLayout, coversOthers: Boolean): ReductionPlan.Limits = {
     val rows = if (conf.features.eager) 0 else layout.definition.rows
     new ReductionPlan.Limits(
-      (rows * QueryReducer.EnoughFraction).toLong.min(QueryReducer.SingleCellBytes / 1000),
-      (rows * QueryReducer.MaskedFraction).toLong,
+      (rows * QueryReducer.EnoughFraction).toLong.min(gridCost * QueryReducer.SingleCellBytes / 1000),
+      (rows * QueryReducer.MaskedFraction).toLong.min(gridCost * QueryReducer.SingleCellRows),
       if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.workingBytes),
-      coversOthers
+      coversOthers,
+      batch.isEmpty
     )
   }
+
+  /** A grid and a pass each have a fixed cost on every executor, so among many a single cell may be so many times larger. */
+  private lazy val gridCost: Int =
+    (runtime.scheduler.executors.size / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
 
   /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
   private lazy val singleCellBytes: Long =
@@ -231,7 +294,7 @@ private[spark] final class QueryReducer(
     else {
       val memory = runtime.memoryForCells.values
       val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
-      conf.cellBytes.getOrElse(perCore).min(QueryReducer.SingleCellBytes)
+      conf.cellBytes.getOrElse(perCore).min(gridCost * QueryReducer.SingleCellBytes)
     }
 }
 
@@ -241,20 +304,50 @@ private[spark] object QueryReducer {
   private val MaskedFraction = 5e-3
   private val WorthReadingSurvivors = 0.7
 
+  /** So many survivors cost as much as one row of a file whose strings must be decoded. */
+  private val WorthReadingStrings = 1.5
+
   /** One thread joins this much in about a second. */
   private val SingleCellBytes = 300L << 20
 
-  /** Notes the query as one of its session's batch. */
-  def expect(session: SparkSession, optimised: LogicalPlan, hasPriority: Boolean): Unit =
-    graphsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _, hasPriority))
+  /** More survivors might need a grid, and so are worth cycle masks however large their tables are. */
+  private val SingleCellRows = 1000000L
 
-  /** One for the query, and one for each subquery and computed input, where a scan can thin another. */
-  private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] =
-    (optimised +: optimised.subqueriesAll).map(OpenedPlan.of(session, _)).flatMap { opened =>
-      val computed = OpenedPlan.scansOf(opened).flatMap(_.computed).distinct
-      Seq(ScanGraph.hopedFor(opened)).filterNot(_.isEmpty) ++ computed.flatMap(input =>
-        graphsOf(session, input.optimised))
+  /** A few seconds' work at most, since bounds spare the join most of them. */
+  private val SingleCellPaths = 1e8
+
+  private val ExecutorsWorthACell = 32.0
+
+  /** Notes the query as one of its session's batch. */
+  def expect(session: SparkSession, optimised: LogicalPlan, hasPriority: Boolean): Seq[ScanGraph] =
+    graphsOf(session, optimised).tapEach(LayoutCache.of(session.sparkContext).expect(session, _, hasPriority))
+
+  def expectMore(session: SparkSession, more: Boolean): Unit =
+    LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectMore(more))
+
+  /** One for the query, and one for each subquery and stage, where a scan can thin another. */
+  private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] = {
+    val visited = mutable.Set.empty[SharedSubplan]
+    UnsharedChoices.markScansIn(optimised)
+    val query = OpenedPlan.of(session, optimised)
+    def within(plan: LogicalPlan, opened: LogicalPlan): Seq[ScanGraph] = {
+      val parts = opened +: plan.subqueriesAll.map(OpenedPlan.of(session, _))
+      val stages = SharedSubplan.allIn(plan) ++ parts.flatMap(OpenedPlan.scansOf).flatMap(_.computed)
+      parts.filterNot(OpenedPlan.onlyScans).map(ScanGraph.hopedFor).filterNot(_.isEmpty) ++ stages
+        .filter(visited.add)
+        .flatMap { stage =>
+          val own =
+            if (stage.inputs.isEmpty) WantedGroups.of(session, stage, query)
+            else OpenedPlan.of(session, stage.optimised)
+          within(stage.optimised, own)
+        }
     }
+    within(optimised, query)
+  }
+
+  /** Those of the layout that the session's batch has chosen, if it has. */
+  def shardsOfBatch(session: SparkSession): Option[Int] =
+    LayoutCache.of(session.sparkContext).batchOf(session).flatMap(_.shards)
 
   def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined
 
@@ -266,8 +359,8 @@ private[spark] object QueryReducer {
     val cache = LayoutCache.of(session.sparkContext)
     lazy val tables = OpenedPlan.tablesOf(plan).toSet
     conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
-    (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyFor(tables).isDefined) &&
-    !isUnderWay(plan) && !PlanInternals.isObserved(plan)
+    (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyForOrBefore(tables).isDefined) &&
+    !OpenedPlan.onlyScans(plan) && !isUnderWay(plan) && !PlanInternals.isObserved(plan)
   }
 
   /** Whether the plan has been reduced, or has begun to run. */

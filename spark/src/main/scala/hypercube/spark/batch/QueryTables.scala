@@ -13,7 +13,7 @@ import hypercube.spark.scope.{QueryScope, ScratchLease}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
- * The tables that one reduction reads: those of a layout, and then those that its query has computed.
+ * The tables that one reduction reads: those of a layout, then the rows appended to them, and then those that its query has computed.
  *
  * @param summaries by table
  * @param notes tell the query's reader what was laid out for it, and what was not
@@ -22,9 +22,13 @@ private final case class QueryTables(
     definition: LayoutDefinition,
     summaries: Seq[LocalLayout.TableSummary],
     temporary: Seq[TemporaryTable],
-    notes: Seq[String])
+    notes: Seq[String],
+    hasStageInPlace: Boolean)
 
 private object QueryTables {
+
+  /** An input is small beside one that has so many times its rows. */
+  private val SmallInputsInALarge = 4
 
   /** Each subquery has a reduction of its own, and several may read the same rows. */
   private val laidOut = mutable.WeakHashMap.empty[SharedSubplan, List[TemporaryTable]]
@@ -32,18 +36,36 @@ private object QueryTables {
   /**
    * Computes the plan's inputs that a link can reach, and lays them out until the query ends. Those that find no room, in memory
    * or on disk, are left out, and so are read whole.
+   *
+   * Laying a row out costs more than joining it once. So a large stage stays where it was computed if the query has at most
+   * one other large input, and thus no path of joins that a reduction could cut short.
+   *
+   * @param fewRows a stage of no more is always laid out
    */
   def of(
       opened: LogicalPlan,
       graph: ScanGraph,
+      appended: Seq[TemporaryTable],
       layout: ClusterLayout,
       generation: LayoutGeneration,
       scope: QueryScope,
-      listener: QueryListener): QueryTables = {
-    val own = QueryTables(layout.definition, generation.tables, Nil, Nil)
-    LayoutDesigner.temporaryCopies(graph, layout.definition).foldLeft(own) { (tables, wanted) =>
-      val shared = OpenedPlan.scansOf(opened).find(_.table == wanted.table).get.computed.get
-      val table = temporary(shared, wanted, layout, listener)
+      listener: QueryListener,
+      fewRows: Long): QueryTables = {
+    def stageOf(table: TableSnapshot) = OpenedPlan.scansOf(opened).find(_.table == table).flatMap(_.computed)
+    val wanted = LayoutDesigner.temporaryCopies(graph, layout.definition).map(own => stageOf(own.table).get -> own)
+    val counted = wanted.map { case (stage, own) => own.table -> stage.rows(listener).rows }.toMap
+    val sizes = graph.atoms.map(_.read.table).map(table => counted.getOrElse(table, table.rows))
+    val (staying, moving) = wanted.partition { case (stage, own) =>
+      stage.readers.isDefined && counted(own.table) > fewRows && sizes.count(
+        _ > counted(own.table) / SmallInputsInALarge) <= 2 &&
+      sizes.max < SmallInputsInALarge * counted(own.table)
+    }
+    staying.foreach(_._1.keepInPlace())
+    val notes = staying.map { case (_, own) => f"${counted(own.table)}%,d computed rows are joined where they lie." }
+    val own = QueryTables(layout.definition, generation.tables, Nil, notes, staying.nonEmpty)
+    val computed = moving.iterator.map { case (stage, copies) => temporary(stage, copies, layout, listener) }
+    (appended.iterator ++ computed).foldLeft(own) { (tables, table) =>
+      val kind = if (table.copies.table.isComputed) "computed" else "appended"
       val (use, lease) = (table.use(), new ScratchLease)
       lease.onRelease(use.close())
       scope.root.hold(lease)
@@ -55,10 +77,11 @@ private object QueryTables {
             tables.definition.copy(tables = tables.definition.tables :+ laidOut),
             tables.summaries :+ added.summary,
             tables.temporary :+ table,
-            tables.notes :+ f"${added.summary.rows}%,d computed rows are laid out as a table, in ${added.memoryBytes}%,d bytes."
+            tables.notes :+ f"${added.summary.rows}%,d $kind rows are laid out as a table, in ${added.memoryBytes}%,d bytes.",
+            tables.hasStageInPlace
           )
         case Left(reason) =>
-          tables.copy(notes = tables.notes :+ f"${table.copies.table.rows}%,d computed rows are read whole: $reason.")
+          tables.copy(notes = tables.notes :+ f"${table.copies.table.rows}%,d $kind rows are read whole: $reason.")
       }
     }
   }
@@ -70,7 +93,7 @@ private object QueryTables {
       val known = laidOut.getOrElse(shared, Nil)
       known.find(table => (table.layout eq layout) && table.copies.serves(copies)).getOrElse {
         listener.limit.charge(rows.rows * copies.keys.size)
-        laidOut(shared) = new TemporaryTable(layout, copies, rows) :: known
+        laidOut(shared) = new TemporaryTable(layout, copies, rows, shared.lineage) :: known
         laidOut(shared).head
       }
     }

@@ -4,14 +4,16 @@ import hypercube.core.plan.EstimateBuilder
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{ColumnPacker, SessionSettings}
+import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver._
 import hypercube.spark.executor.{CellAccount, ExecutorCommand, SingleCellJoin}
+import hypercube.spark.recognise.scans.OpenBlock
 import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
 import hypercube.spark.scope.QueryScope
+import hypercube.spark.vector.BatchRows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -19,6 +21,9 @@ import org.apache.spark.sql.hypercube.PlanInternals
 /** A block whose sources read survivors. Each atom has a source of its own. */
 private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Seq[JoinSource])
     extends MultiJoin(written.query, sources, written.tuples, written.round)(written.joins, written.output) {
+
+  /** By atom, its source below the filters and projections that the block applies by itself. */
+  lazy val inputsOverSurvivors: Seq[LogicalPlan] = OpenBlock.inputs(written, sources.map(_.plan))
 
   /** As [[MultiwayJoinExecution.dryRun]]. */
   def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate
@@ -39,8 +44,11 @@ private[spark] final class GridBlock private[batch] (
     inputs: Seq[JoinSource],
     direct: Map[Int, ReducedInput])
     extends ReducedJoin(written, inputs) {
+  private def survivors: Long = inputs.flatMap(_.plan.collect { case scan: SurvivorScan => scan.count }).sum
+
   override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
-    new MultiwayJoinExecution(session, scope, this, conf, new JoinProgress(round), direct).dryRun()
+    new MultiwayJoinExecution(session, scope, this, conf, new JoinProgress(round), direct, survivors = survivors)
+      .dryRun()
 
   override def prepare(
       session: SparkSession,
@@ -49,7 +57,8 @@ private[spark] final class GridBlock private[batch] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] =
-    new MultiwayJoinExecution(session, scope, this, conf, progress, direct, listener.limit).prepare(totals, listener)
+    new MultiwayJoinExecution(session, scope, this, conf, progress, direct, listener.limit, survivors)
+      .prepare(totals, listener)
 }
 
 /**
@@ -110,17 +119,18 @@ private[spark] final class SingleCellBlock private[batch] (
     }
   }
 
-  /** A plan over survivors has been optimised already. */
+  /** A plan over survivors has been optimised already. It may have more columns than the cell, which takes them by position. */
   private def inOnePartition(session: SparkSession, source: JoinSource): RDD[ColumnarRows] = {
     val types = source.scanned.map(_.dataType)
-    val rows = source.plan match {
+    val isExact = source.plan.output.map(_.exprId) == source.scanned.map(_.exprId)
+    val rows = (if (isExact) source.plan else Project(source.scanned, source.plan)) match {
       case scan: SurvivorScan => scan.rows
       case plan if SurvivorScan.isOneTask(plan) =>
         // Spark may move rows for a join of its own, and only in an adaptive plan are they counted.
         val planned =
           if (plan.exists(_.isInstanceOf[Join])) PlanInternals.physical(session, plan)
           else QueryExecution.prepareExecutedPlan(session, plan)
-        planned.execute().mapPartitions(ColumnPacker.ofRows(_, types))
+        BatchRows.chunksOf(planned.execute(), types)
       case plan => InputScans.rows(session, plan, source.scanned, source.hint)
     }
     rows.getNumPartitions match {

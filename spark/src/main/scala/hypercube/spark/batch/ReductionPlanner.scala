@@ -1,12 +1,14 @@
 package hypercube.spark.batch
 
+import hypercube.spark.vector.expression.LayoutPredicate
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LocalLayout
 import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
-import hypercube.spark.codegen.{LayoutPredicate, SessionSettings, WordTypes}
+import hypercube.spark.codegen.{SessionSettings, WordTypes}
+import hypercube.spark.recognise.scans.CopyChoice
 import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph, TableProbe, UnionHop}
 import hypercube.spark.recognise.{TableKey, TableRead}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
@@ -16,12 +18,14 @@ import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
  * more.
  *
  * @param definition the layout's, with any temporary tables
+ * @param copyChoices by scan, if the query's plan is at hand. Otherwise they are guessed from the graph's groupings
  */
 private final class ReductionPlanner(
     val graph: ScanGraph,
     layout: ClusterLayout,
     definition: LayoutDefinition,
-    settings: SessionSettings) {
+    settings: SessionSettings,
+    copyChoices: Option[Map[Int, CopyChoice.Choice]] = None) {
   private val laidOut = graph.atoms.indices.filter(atom => isLaidOut(graph.atoms(atom).read))
   private val numberOf = laidOut.zipWithIndex.toMap
 
@@ -47,11 +51,23 @@ private final class ReductionPlanner(
   /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
   def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
 
-  /** The copy in which the atom's rows must be read, so that groupings above it can run in place. */
+  def readsLayout: Boolean = atoms.exists(_.isRead)
+
+  def keyedScans: Set[Int] = atoms.indices.filter(groupedCopy(_).isDefined).map(atoms(_).scan).toSet
+
+  /** Is equal for atoms whose rows are to meet where they lie. */
+  def meetingOf(planned: Int): Option[Int] = choiceOf(planned).map(_.meeting)
+
+  /** The copy in which the atom's rows must be read, so that joins and groupings above it can run in place. */
   def groupedCopy(planned: Int): Option[Int] = {
     val keys = copiesOf(atoms(planned).read).keys
-    atoms(planned).groupings.flatMap(_.best(keys)).map(keys.indexOf)
+    val key =
+      if (copyChoices.isDefined) choiceOf(planned).map(_.key) else atoms(planned).groupings.flatMap(_.best(keys))
+    key.map(keys.indexOf)
   }
+
+  private def choiceOf(planned: Int): Option[CopyChoice.Choice] =
+    copyChoices.filter(_ => atoms(planned).isRead).flatMap(_.get(atoms(planned).scan))
 
   def heavyKeys: Array[Long] = layout.definition.spec.heavyKeys
 

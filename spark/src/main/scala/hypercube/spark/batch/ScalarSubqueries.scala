@@ -4,7 +4,8 @@ import scala.collection.mutable
 import scala.util.Try
 
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.recognise.{PlanEquivalence, Repeatability, TableSnapshot}
+import hypercube.spark.driver.QueryListener
+import hypercube.spark.recognise.{Materialized, PlanEquivalence, Repeatability, TableSnapshot}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.{Literal, ScalarSubquery}
 import org.apache.spark.sql.catalyst.optimizer.ConstantFolding
@@ -17,7 +18,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
  * Computes the scalar subqueries of a query's filters ahead, so that a reduction can use a filter such as "since the
  * newest day". Spark would compute them before any row is read too, and once for each input of a block.
  */
-private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
+private final class ScalarSubqueries(session: SparkSession, scope: QueryScope, listener: QueryListener) {
   private val values = mutable.Map.empty[Any, Option[Literal]]
 
   /** The same plan if it has none, or if their values make an error of a constant that no row may ever reach. */
@@ -25,7 +26,11 @@ private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
     val known = opened.transformUpWithPruning(_.containsPattern(SCALAR_SUBQUERY)) { case filter: Filter =>
       filter.transformExpressions {
         case subquery: ScalarSubquery if isFoldable(subquery) =>
-          values.getOrElseUpdate(PlanEquivalence.key(subquery.plan), valueOf(subquery)).getOrElse(subquery)
+          values
+            .getOrElseUpdate(
+              PlanEquivalence.key(subquery.plan),
+              TableTotals.valueOf(session, subquery.plan, listener).orElse(valueOf(subquery)))
+            .getOrElse(subquery)
       }
     }
     if (known eq opened) opened else Try(ConstantFolding(known)).getOrElse(opened)
@@ -34,7 +39,7 @@ private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
   /** A block would start the query's other blocks, which have yet to be reduced. */
   private def isFoldable(subquery: ScalarSubquery): Boolean =
     !subquery.isCorrelated && Repeatability.isRepeatable(subquery.plan) && subquery.plan.subqueriesAll.isEmpty &&
-      subquery.plan.collectLeaves().forall(TableSnapshot.of(_).isDefined)
+      subquery.plan.collectLeaves().forall(leaf => leaf.isInstanceOf[Materialized] || TableSnapshot.of(leaf).isDefined)
 
   /** An error is left for Spark to raise, if it comes to that. */
   private def valueOf(subquery: ScalarSubquery): Option[Literal] =

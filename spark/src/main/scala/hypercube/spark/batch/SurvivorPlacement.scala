@@ -3,7 +3,7 @@ package hypercube.spark.batch
 import hypercube.core.reduce.ReductionResult
 import hypercube.spark.recognise.{FlattenedJoins, TableRead}
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan, PossibleErrors}
-import org.apache.spark.sql.catalyst.expressions.{Equality, Expression, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.{Expression, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelation, LogicalPlan}
 
 /**
@@ -12,13 +12,17 @@ import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelat
  *
  * @param stringBytes by atom, what the strings of its survivors take
  * @param cellBytes what one task may gather
+ * @param cellPaths how many partial tuples one task may form
+ * @param mostGatheredRows by scan, for those whose rows the operators can take where they lie
  */
 private final class SurvivorPlacement(
     planner: ReductionPlanner,
     result: ReductionResult,
     stringBytes: Map[Int, Long],
     errors: PossibleErrors,
-    cellBytes: Long) {
+    cellBytes: Long,
+    cellPaths: Double,
+    mostGatheredRows: Map[Int, Long]) {
   import SurvivorPlacement._
 
   /** By scan, the atom whose survivors it gives. */
@@ -26,7 +30,17 @@ private final class SurvivorPlacement(
     case (atom, planned) if atom.isRead => atom.scan -> planned
   }.toMap
 
-  val gathersAll: Boolean = result.paths <= MostPathsInOneTask && atomOf.values.map(bytesOf).sum <= cellBytes
+  /** The atoms that it would cost more to gather than to read where they lie. */
+  private val staying = atomOf
+    .collect {
+      case (scan, atom) if mostGatheredRows.get(scan).exists(result.atoms.get(atom).rows > _) => groupedWith(atom)
+    }
+    .flatten
+    .toSet
+
+  private val othersFit = atomOf.values.filterNot(staying).map(bytesOf).sum <= cellBytes
+
+  val gathersAll: Boolean = staying.isEmpty && result.paths <= cellPaths && othersFit
 
   /** By scan, those that links tie it to. */
   private val components = planner.links.foldLeft(Seq.empty[Set[Int]]) { (known, link) =>
@@ -37,12 +51,13 @@ private final class SurvivorPlacement(
 
   /** A scan that is small enough is gathered whatever becomes of the others, since that spares a task on each executor. */
   def isGathered(scan: NumberedScan): Boolean = atomOf.get(scan.number).exists { atom =>
-    gathersAll || result.paths <= MostPathsInOneTask && groupedWith(atom).forall(bytesOf(_) <= cellBytes / atomOf.size)
+    !staying(atom) && result.paths <= cellPaths &&
+    (othersFit || groupedWith(atom).forall(bytesOf(_) <= cellBytes / atomOf.size))
   }
 
-  /** Atoms that meet in one grouping must all be gathered, or all be read where they lie. */
+  /** Atoms that meet where they lie must all be gathered, or all be read where they lie. */
   private def groupedWith(atom: Int): Seq[Int] = {
-    def grouping(own: Int) = planner.atoms(own).groupings.map(_.lowest)
+    def grouping(own: Int) = planner.meetingOf(own)
     atom +: planner.atoms.indices.filter(other => grouping(atom).isDefined && grouping(other) == grouping(atom))
   }
 
@@ -63,13 +78,8 @@ private final class SurvivorPlacement(
    */
   private def mayFailEarly(block: OpenBlock): Boolean = {
     val inputs = block.inputs
-    def readsOneInput(value: Expression) = inputs.exists(input => value.references subsetOf input.outputSet)
     def wasTested(filter: Expression) = FlattenedJoins.isPlain(filter) && TableRead.isQuick(filter)
-    val early = block.joins.conditions.filter {
-      case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
-      case other => readsOneInput(other)
-    }
-    errors.existIn(early, inputs) || inputs.exists(_.exists {
+    errors.existIn(block.joins.earlyConditions, inputs) || inputs.exists(_.exists {
       case Filter(condition, scan: NumberedScan) if atomOf.contains(scan.number) =>
         errors.existIn(FlattenedJoins.conjuncts(condition).filterNot(wasTested), Seq(scan))
       case step => errors.existAt(step)
@@ -106,9 +116,6 @@ private object SurvivorPlacement {
 
   /** A string is held as it was fetched, as it is unpacked, and twice more while the cell's rows are put together. */
   private val StringCopies = 4
-
-  /** A few seconds' work at most, since bounds spare the join most of them. */
-  private val MostPathsInOneTask = 1e8
 
   private val SmallTableRows = 10000
 }

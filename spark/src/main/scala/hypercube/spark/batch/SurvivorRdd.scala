@@ -2,13 +2,16 @@ package hypercube.spark.batch
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.ColumnarRows
+import hypercube.core.vector.RowBatch
 import hypercube.spark.driver.UnorderedRdd
-import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher}
+import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher, SurvivorSet}
 import hypercube.spark.scope.{LeasedRdd, ScratchLease}
+import hypercube.spark.vector.Batches
 import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.hypercube.{ReadsStoredRows, ReplicatedRdd}
+import org.apache.spark.sql.types.DataType
 
 /** How the tasks of a [[SurvivorRdd]] take their rows. */
 private sealed trait SurvivorReading extends Serializable
@@ -35,8 +38,7 @@ private final case class ShardGroup(shards: Seq[Int], keys: KeySelection = KeySe
 private final class SurvivorRdd(
     owner: SparkContext,
     handler: Int,
-    atom: Int,
-    columnCount: Int,
+    planned: SurvivorSet,
     reading: SurvivorReading,
     @transient private val groups: Seq[(ShardGroup, Option[String])],
     @transient val service: SurvivorService,
@@ -46,7 +48,8 @@ private final class SurvivorRdd(
     with LeasedRdd
     with ReadsStoredRows {
 
-  override def storedRows: Seq[ReplicatedRdd[_]] = service.reduction.temporary.map(_.rows)
+  override def storedRows: Seq[ReplicatedRdd[_]] =
+    service.reduction.temporary.map(_.rows).collect { case stored: ReplicatedRdd[_] => stored }
 
   override protected def getPartitions: Array[Partition] =
     groups.zipWithIndex.map { case ((group, _), index) => SurvivorRdd.Shards(index, group) }.toArray
@@ -55,16 +58,38 @@ private final class SurvivorRdd(
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
     val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
-    def fetcher = new SurvivorFetcher(handler, atom, keys, columnCount, task)
+    def fetcher = new SurvivorFetcher(handler, planned, keys, task)
     reading match {
+      case SurvivorReading.InPlace if keys.heavyKey >= 0 && !fetcher.areHere(shards) => fetcher.inWaves(shards)
       case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(shard))
       case SurvivorReading.InOneTask(cell) => Iterator(fetcher.all(shards, cell)).filter(_.size > 0)
     }
+  }
+
+  /** The same rows for vector operators. */
+  def batches(types: Seq[DataType]): RDD[RowBatch] = new SurvivorRdd.AsBatches(this, types)
+
+  private def batchesOf(partition: Partition, task: TaskContext, types: Seq[DataType]): Iterator[RowBatch] = {
+    val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
+    def fetcher = new SurvivorFetcher(handler, planned, keys, task)
+    val isShardByShard = reading match {
+      case SurvivorReading.InPlace => keys.heavyKey < 0 || fetcher.areHere(shards)
+      case SurvivorReading.InOneTask(cell) => cell.isEmpty && shards.nonEmpty && fetcher.areHere(shards)
+    }
+    if (isShardByShard) shards.iterator.flatMap(shard => fetcher.batches(shard, types))
+    else compute(partition, task).flatMap(Batches.fromColumnar(_, types))
   }
 }
 
 private object SurvivorRdd {
   private final case class Shards(index: Int, group: ShardGroup) extends Partition
+
+  private final class AsBatches(rows: SurvivorRdd, types: Seq[DataType]) extends RDD[RowBatch](rows) {
+    override protected def getPartitions: Array[Partition] = rows.partitions
+
+    override def compute(partition: Partition, task: TaskContext): Iterator[RowBatch] =
+      rows.batchesOf(partition, task, types)
+  }
 }
 
 /**

@@ -1,9 +1,9 @@
 package hypercube.spark.batch
 
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.ColumnarRowView
-import hypercube.spark.recognise.{CountedScan, CubeJoin}
-import org.apache.spark.{InterruptibleIterator, TaskContext}
+import hypercube.spark.recognise.scans.ScanOfTable
+import hypercube.spark.recognise.{CountedScan, CubeJoin, TableSnapshot}
+import hypercube.spark.vector.{BatchRows, BatchSourceExec, Batches}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -11,7 +11,7 @@ import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUti
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Statistics}
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
-import org.apache.spark.sql.execution.{InputRDDCodegen, LeafExecNode}
+import org.apache.spark.sql.execution.LeafExecNode
 
 /** Stands for a scan of a table, and gives only the rows that a reduction has kept. */
 final case class SurvivorScan(
@@ -19,8 +19,11 @@ final case class SurvivorScan(
     rows: RDD[ColumnarRows],
     count: Long,
     stringBytes: Long,
-    partitioning: Partitioning)
-    extends CountedScan {
+    partitioning: Partitioning)(val table: TableSnapshot, private[spark] val atom: SurvivingAtom)
+    extends CountedScan
+    with ScanOfTable {
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(table, atom)
+
   def isOneTask: Boolean = partitioning == SinglePartition
 
   override def computeStats(): Statistics = Statistics(
@@ -40,22 +43,23 @@ object SurvivorScan {
   }
 }
 
-/** In a generated loop, a column is read from its chunk only when an expression asks for it. */
+/** A column is read from its shard only when an expression asks for it. */
 final case class SurvivorScanExec(
     output: Seq[Attribute],
     @transient rows: RDD[ColumnarRows],
     override val outputPartitioning: Partitioning)
     extends LeafExecNode
-    with InputRDDCodegen {
-  @transient override lazy val inputRDD: RDD[InternalRow] = interruptible(rows.flatMap(new ColumnarRowView(_).all))
-
-  override protected val createUnsafeProjection = true
+    with BatchSourceExec {
+  override def hasShardsOrder: Boolean = true
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
-  override protected def doExecute(): RDD[InternalRow] = interruptible(ColumnarRowView.unpacked(rows, output))
-
-  /** Spark's operators leave it to their scans to notice that the task has been killed. */
-  private def interruptible(scan: RDD[InternalRow]): RDD[InternalRow] =
-    scan.mapPartitions(new InterruptibleIterator(TaskContext.get(), _))
+  override protected def doExecute(): RDD[InternalRow] = {
+    val types = output.map(_.dataType)
+    val batches = rows match {
+      case survivors: SurvivorRdd => survivors.batches(types)
+      case chunks => chunks.flatMap(Batches.fromColumnar(_, types))
+    }
+    new BatchRows(batches, types)
+  }
 }

@@ -4,7 +4,8 @@ import java.util.concurrent.CompletableFuture
 
 import scala.util.{Failure, Success, Try}
 
-import hypercube.core.report.{JoinException, JoinReport}
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.report.JoinReport
 import hypercube.spark.driver.{LayoutBudget, QueryListener, RequestHandler}
 import hypercube.spark.executor._
 
@@ -66,7 +67,7 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
       case Some(Success(run)) if !run.generation.isLost => Some(checked(run))
       case Some(Failure(cause)) if !Reduction.isLoss(cause) =>
         val reason = s"The query's rows were lost, and could not be found again: ${cause.getCause.getMessage}"
-        throw new JoinException(JoinException.Code.WORKERS_LOST, s"$reason. Run the query again.")
+        throw new CodedException(ErrorCode.WORKERS_LOST, s"$reason. Run the query again.")
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {
@@ -91,7 +92,7 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
   }
 
   private def locationIn(run: ReductionRun, atom: Int) =
-    SurvivorLocation(SurvivorSet(run.generation.id, run.id, atom, columns(atom)), run.generation.members)
+    run.generation.locate(run.id, atom, columns(atom))
 }
 
 private object SurvivorService {

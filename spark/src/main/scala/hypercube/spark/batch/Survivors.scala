@@ -5,12 +5,14 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.driver.{DriverRuntime, QueryListener, ReducedInput}
+import hypercube.spark.driver.{DriverRuntime, JoinProgress, QueryListener, ReducedInput}
 import hypercube.spark.executor.CellAccount
-import hypercube.spark.inplace.ShardPartitioning
+import hypercube.spark.inplace.{KeyPlacement, ShardPartitioning}
+import hypercube.spark.recognise.MultiJoin
 import hypercube.spark.recognise.scans.NumberedScan
 import hypercube.spark.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition, UnknownPartitioning}
 
 /** What a reduction has left of a query's scans, and the ways for tasks to read it. Atoms are numbered as in its plan. */
@@ -19,7 +21,8 @@ private[spark] final class Survivors private[batch] (
     planner: ReductionPlanner,
     reduction: Reduction,
     run: ReductionRun,
-    stringBytes: Map[Int, Long]) {
+    stringBytes: Map[Int, Long],
+    onSent: Long => Unit) {
   private val handler = runtime.scheduler.newShuffleId()
   private val columns = planner.atoms.indices.map(planner.columns)
   private val assignment = run.generation.assignment
@@ -31,10 +34,16 @@ private[spark] final class Survivors private[batch] (
   /** Those that one task gathers for Spark's operators, and so are in no cell's estimate. */
   @volatile private var gatheredRows = 0L
 
+  /** It is forgotten when the query ends, since it may refer to the plan that holds these survivors. */
+  @volatile private var counting = Option(onSent)
+
+  private val degrees = new SurvivorDegrees(planner, run, bytes => counting.foreach(_(bytes)))
+
   /** Frees the survivors. */
   private[batch] val lease = new ScratchLease
 
   lease.onRelease(service.release())
+  lease.onRelease { counting = None }
   runtime.open(handler, service)
 
   /** Keeps them for as long as the query runs, and counts for it what tasks fetch outside any estimate. */
@@ -42,6 +51,16 @@ private[spark] final class Survivors private[batch] (
     scope.hold(lease)
     service.reportTo(listener)
     listener.limit.charge(gatheredRows)
+    probed.foreach(_.enter("join"))
+  }
+
+  /** The blocks that run as probes, which have no operator of their own to tell of them. */
+  @volatile private[batch] var probed = Vector.empty[JoinProgress]
+
+  private[batch] def probeIn(block: MultiJoin, inputs: Seq[LogicalPlan]): Unit = {
+    val progress = ProbedBlock.progress(block, inputs, assignment.members)
+    lease.onRelease(progress.enter("done"))
+    probed :+= progress
   }
 
   /** All in one partition. */
@@ -61,7 +80,7 @@ private[spark] final class Survivors private[batch] (
         scan.output.find(scan.table.ordinalOf(_).contains(ordinal))
       }
       val partitioning =
-        if (key.contains(None)) UnknownPartitioning(0) else ShardPartitioning(key.flatten, wholeKeys.size, handler)
+        if (key.contains(None)) UnknownPartitioning(0) else ShardPartitioning(key.flatten, placement)
       scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, wholeKeys), partitioning)
     case None =>
       val groups = byOwner(counts(atom).rows).map(ShardGroup(_))
@@ -86,6 +105,12 @@ private[spark] final class Survivors private[batch] (
     heavy ++ byOwner(rows * Survivors.GroupingCost).map(ShardGroup(_, KeySelection.ORDINARY))
   }
 
+  private lazy val placement: KeyPlacement = {
+    val ordinary = wholeKeys.zipWithIndex.drop(planner.heavyKeys.length)
+    val byShard = ordinary.flatMap { case (group, partition) => group.shards.map(_ -> partition) }.sorted
+    KeyPlacement(planner.heavyKeys.toVector, byShard.map(_._2).toVector)
+  }
+
   /** Each executor's shards, in as many groups as are worth a task. */
   private def byOwner(rows: Long): Seq[Seq[Int]] = {
     val tasks = 1 + rows / assignment.members / Survivors.TaskRows
@@ -93,10 +118,13 @@ private[spark] final class Survivors private[batch] (
       .groupBy(shard => assignment.owner(shard) -> assignment.place(shard) % tasks)
       .values
       .toSeq
+      .sortBy(_.head)
   }
 
   private def scanOf(scan: NumberedScan, atom: Int, rows: RDD[ColumnarRows], partitioning: Partitioning) =
-    SurvivorScan(scan.output, rows, counts(atom).rows, stringBytes(atom), partitioning)
+    SurvivorScan(scan.output, rows, counts(atom).rows, stringBytes(atom), partitioning)(
+      scan.table,
+      new SurvivingAtom(degrees, atom))
 
   private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
     val located = groups.map { group =>
@@ -106,7 +134,7 @@ private[spark] final class Survivors private[batch] (
           runtime.scheduler.locationOf(owner.host, owner.executor)
       }
     }
-    new SurvivorRdd(runtime.context, handler, atom, columns(atom).length, reading, located, service, lease)
+    new SurvivorRdd(runtime.context, handler, service.firstLocation(atom).survivors, reading, located, service, lease)
   }
 }
 

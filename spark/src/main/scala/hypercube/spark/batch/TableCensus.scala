@@ -1,5 +1,7 @@
 package hypercube.spark.batch
 
+import java.util.SplittableRandom
+
 import hypercube.core.layout.LayoutBuilder
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.KeyWords
@@ -7,8 +9,8 @@ import org.apache.datasketches.frequencies.{ErrorType, LongsSketch}
 import org.apache.spark.sql.catalyst.expressions.Expression
 
 /**
- * What all of a table's rows take while they are built into shards. No sample can tell that, since a hub's rows or the
- * wide ones may lie together anywhere.
+ * What a table's rows take while they are built into shards. A hub's rows or the wide ones may lie together anywhere, so it
+ * is taken all over the table, as [[TableSurvey]] tells.
  *
  * @param keyBytes by copy and key, about the part of the bytes that each frequent key has
  */
@@ -17,6 +19,12 @@ private final case class TableCensus(rows: Long, bytes: Long, keyBytes: Map[(Int
 
   /** What the rows take at most while they wait for their shards. */
   def parcelBytes: Long = bytes - rows * LayoutBuilder.SORT_BYTES
+
+  /** Of a table with so many rows, from which these were drawn. */
+  def scaledTo(tableRows: Long): TableCensus = {
+    def scaled(part: Long) = math.round(part * (tableRows.toDouble / rows.max(1)))
+    if (rows == 0) this else TableCensus(tableRows, scaled(bytes), keyBytes.transform((_, own) => scaled(own)))
+  }
 
   def and(other: TableCensus): TableCensus = TableCensus(
     rows + other.rows,
@@ -31,17 +39,21 @@ private object TableCensus {
   private val SketchSlots = 4096
   private val KeysOfASplit = 128
 
+  private val DrawnRows = 8192
+
   /** @param keys by copy */
   def ofSplit(chunks: Iterator[ColumnarRows], keys: Seq[Expression]): TableCensus = {
     val sketches = keys.map(_ => new LongsSketch(SketchSlots))
+    val random = new SplittableRandom(0)
     var (rows, bytes) = (0L, 0L)
     for (chunk <- chunks) {
       val widths = widthsOf(chunk)
       rows += chunk.size
       bytes += java.util.Arrays.stream(widths).sum
+      val (picked, weights) = drawByBytes(widths, random)
       for ((key, sketch) <- keys.zip(sketches)) {
         val words = KeyWords.of(key, chunk)
-        for (row <- 0 until chunk.size) sketch.update(words(row), widths(row))
+        for (at <- picked.indices) sketch.update(words(picked(at)), weights(at))
       }
     }
     val frequent = for {
@@ -51,10 +63,35 @@ private object TableCensus {
     TableCensus(rows, bytes, frequent.toMap)
   }
 
+  /**
+   * Cuts a large chunk's bytes into equal stretches, and draws the row at a random byte of each to stand for it. Gives those rows
+   * and their stretches' bytes, or all the rows of a small chunk.
+   */
+  private def drawByBytes(widths: Array[Long], random: SplittableRandom): (Array[Int], Array[Long]) =
+    if (widths.length <= DrawnRows) (widths.indices.toArray, widths)
+    else {
+      val stretch = java.util.Arrays.stream(widths).sum / DrawnRows
+      val picked = new Array[Int](DrawnRows)
+      var row = 0
+      var end = widths(0)
+      var at = 0
+      while (at < DrawnRows) {
+        val drawn = at * stretch + random.nextLong(stretch)
+        while (end <= drawn) {
+          row += 1
+          end += widths(row)
+        }
+        picked(at) = row
+        at += 1
+      }
+      (picked, Array.fill(DrawnRows)(stretch))
+    }
+
   private def widthsOf(chunk: ColumnarRows): Array[Long] = {
     val widths = new Array[Long](chunk.size)
     java.util.Arrays.fill(widths, LayoutBuilder.rowBytes(chunk.columns.length))
-    for (column <- chunk.columns if column.heap != null; row <- 0 until chunk.size) widths(row) += column.length(row)
+    for (column <- chunk.columns if column.heap != null)
+      java.util.Arrays.setAll(widths, (row: Int) => widths(row) + column.length(row))
     widths
   }
 }

@@ -2,12 +2,13 @@ package hypercube.spark.codegen
 
 import java.lang.Double.doubleToRawLongBits
 
-import hypercube.core.tile.{ColumnarRows, WordColumnBuilder}
+import hypercube.core.tile.{ColumnarRows, WordColumn, WordColumnBuilder}
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeProjection}
-import org.apache.spark.sql.execution.vectorized.WritableColumnVector
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeProjection, UnsafeRow}
+import org.apache.spark.sql.execution.vectorized.{OnHeapColumnVector, WritableColumnVector}
 import org.apache.spark.sql.types._
 import org.apache.spark.sql.vectorized.{ColumnVector, ColumnarBatch}
+import org.apache.spark.unsafe.Platform
 
 /** Turns Spark's rows and column batches into the core's columns. */
 final class ColumnPacker(types: Seq[DataType], capacity: Int) {
@@ -24,7 +25,11 @@ final class ColumnPacker(types: Seq[DataType], capacity: Int) {
 
   def isFull: Boolean = size >= chunkRows || isHeapFull
 
-  def isHeapFull: Boolean = builders.exists(_.heapBytes > chunkHeapBytes)
+  def isHeapFull: Boolean = {
+    var column = 0
+    while (column < builders.length && builders(column).heapBytes <= chunkHeapBytes) column += 1
+    column < builders.length
+  }
 
   def add(row: InternalRow): Unit = {
     var column = 0
@@ -33,6 +38,11 @@ final class ColumnPacker(types: Seq[DataType], capacity: Int) {
       column += 1
     }
     size += 1
+  }
+
+  def add(rows: ColumnarRows): Unit = {
+    for (column <- builders.indices) builders(column).addAll(rows.columns()(column), rows.size)
+    size += rows.size
   }
 
   def addNulls(): Unit = {
@@ -52,6 +62,8 @@ final class ColumnPacker(types: Seq[DataType], capacity: Int) {
         case (decimal: DecimalType, _: WritableColumnVector) if WordTypes.areExact(decimal) =>
           if (decimal.precision > Decimal.MAX_INT_DIGITS) ColumnPacker.addLongs(vector, count, builder)
           else ColumnPacker.addInts(vector, count, builder)
+        case (_: StringType | BinaryType, plain: OnHeapColumnVector) if !plain.hasDictionary =>
+          ColumnPacker.addPlainStrings(plain, count, builder)
         case (_: StringType | BinaryType, writable: WritableColumnVector) =>
           ColumnPacker.addStrings(writable, count, builder)
         case _ =>
@@ -95,6 +107,10 @@ object ColumnPacker {
   def ofBatches(batches: Iterator[ColumnarBatch], types: Seq[DataType]): Iterator[ColumnarRows] =
     chunks(batches, types)(_.add(_))
 
+  /** Puts short runs of rows together. */
+  def ofColumns(runs: Iterator[ColumnarRows], types: Seq[DataType]): Iterator[ColumnarRows] =
+    chunks(runs, types)(_.add(_))
+
   private def chunks[T](input: Iterator[T], types: Seq[DataType])(
       add: (ColumnPacker, T) => Unit): Iterator[ColumnarRows] =
     Iterator.continually(input).takeWhile(_.hasNext).map { _ =>
@@ -119,10 +135,22 @@ object ColumnPacker {
     case FloatType => (row, to) => to.add(doubleToRawLongBits(row.getFloat(at).toDouble))
     case DoubleType => (row, to) => to.add(doubleToRawLongBits(row.getDouble(at)))
     case decimal: DecimalType if WordTypes.areExact(decimal) =>
-      (row, to) => to.add(row.getDecimal(at, decimal.precision, decimal.scale).toUnscaledLong)
+      (row, to) =>
+        to.add(row match {
+          case unsafe: UnsafeRow => unsafe.getLong(at)
+          case _ => row.getDecimal(at, decimal.precision, decimal.scale).toUnscaledLong
+        })
     case other if WordTypes.areExact(other) => (row, to) => to.add(row.getLong(at))
-    case _: StringType => (row, to) => addBytes(row.getUTF8String(at).getBytes, to)
+    case _: StringType => (row, to) => addString(row, at, to)
     case BinaryType => (row, to) => addBytes(row.getBinary(at), to)
+    case wide: DecimalType =>
+      val wrapper = new DecimalWrapper
+      lazy val wrap = UnsafeProjection.create(Seq(BoundReference(at, wide, nullable = true)))
+      (row, to) =>
+        row match {
+          case unsafe: UnsafeRow => wrapper.add(unsafe.getBinary(at), to)
+          case _ => addBytes(wrap(row).getBytes, to)
+        }
     case other =>
       val wrap = UnsafeProjection.create(Seq(BoundReference(at, other, nullable = true)))
       (row, to) => addBytes(wrap(row).getBytes, to)
@@ -130,14 +158,24 @@ object ColumnPacker {
 
   private def addBytes(bytes: Array[Byte], to: WordColumnBuilder): Unit = to.add(bytes, 0, bytes.length)
 
-  private def addLongs(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
-    val hasNull = vector.hasNull
-    var row = 0
-    while (row < count) {
-      if (hasNull && vector.isNullAt(row)) to.addNull() else to.add(vector.getLong(row))
-      row += 1
-    }
+  /** It makes no `UTF8String` where the row lies in an array of bytes. */
+  private def addString(row: InternalRow, at: Int, to: WordColumnBuilder): Unit = row match {
+    case unsafe: UnsafeRow if unsafe.getBaseObject.isInstanceOf[Array[Byte]] =>
+      val place = unsafe.getLong(at)
+      val start = unsafe.getBaseOffset - Platform.BYTE_ARRAY_OFFSET + (place >> Integer.SIZE)
+      to.add(unsafe.getBaseObject.asInstanceOf[Array[Byte]], start.toInt, place.toInt)
+    case _ => addBytes(row.getUTF8String(at).getBytes, to)
   }
+
+  private def addLongs(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit =
+    if (!vector.hasNull) to.addAll(new WordColumn(vector.getLongs(0, count), null, null), count)
+    else {
+      var row = 0
+      while (row < count) {
+        if (vector.isNullAt(row)) to.addNull() else to.add(vector.getLong(row))
+        row += 1
+      }
+    }
 
   private def addInts(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
     val hasNull = vector.hasNull
@@ -148,14 +186,27 @@ object ColumnPacker {
     }
   }
 
+  private def addPlainStrings(vector: OnHeapColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    val bytes = vector.arrayData.getByteBuffer(0, 0).array
+    val hasNull = vector.hasNull
+    var row = 0
+    while (row < count) {
+      if (hasNull && vector.isNullAt(row)) to.addNull()
+      else to.add(bytes, vector.getArrayOffset(row), vector.getArrayLength(row))
+      row += 1
+    }
+  }
+
   /** It makes no `UTF8String`, whose constructor costs a memory fence, and decodes a small dictionary's entries once. */
   private def addStrings(vector: WritableColumnVector, count: Int, to: WordColumnBuilder): Unit = {
     val decoded = new Array[Array[Byte]](RememberedEntries)
+    val entries = if (vector.hasDictionary) vector.getDictionaryIds.getInts(0, count) else null
+    val hasNull = vector.hasNull
     var row = 0
     while (row < count) {
-      if (vector.isNullAt(row)) to.addNull()
+      if (hasNull && vector.isNullAt(row)) to.addNull()
       else {
-        val entry = if (vector.hasDictionary) vector.getDictionaryIds.getDictId(row) else RememberedEntries
+        val entry = if (entries != null) entries(row) else RememberedEntries
         if (entry < RememberedEntries && decoded(entry) == null) decoded(entry) = vector.getBinary(row)
         addBytes(if (entry < RememberedEntries) decoded(entry) else vector.getBinary(row), to)
       }

@@ -5,9 +5,8 @@ import java.util.Arrays
 import hypercube.core.join.AtomCursor
 import hypercube.core.query.AtomColumn
 import hypercube.core.tile.{ColumnarRows, WordColumn}
-import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.catalyst.util.{ArrayData, MapData}
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.Platform
@@ -101,15 +100,6 @@ final class ColumnarRowView(rows: ColumnarRows) extends ColumnRow {
   override def numFields: Int = columns.length
   override protected def column(ordinal: Int): WordColumn = columns(ordinal)
   override protected def row(ordinal: Int): Int = current
-}
-
-object ColumnarRowView {
-
-  /** The rows as Spark's operators want them. */
-  def unpacked(chunks: RDD[ColumnarRows], output: Seq[Attribute]): RDD[InternalRow] = {
-    val columns = output.zipWithIndex.map { case (column, at) => BoundReference(at, column.dataType, column.nullable) }
-    chunks.mapPartitions(_.flatMap(new ColumnarRowView(_).all).map(GeneratedCode.projection(columns)))
-  }
 }
 
 /** The tuple that a join's cursors stand on. */

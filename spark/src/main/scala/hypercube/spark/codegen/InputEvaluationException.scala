@@ -29,7 +29,7 @@ object InputEvaluationException {
     case _ => false
   }
 
-  private[codegen] def marking[T](evaluate: => T): T =
+  private[spark] def marking[T](evaluate: => T): T =
     try evaluate
     catch { case error: Exception => throw new InputEvaluationException(error) }
 }

@@ -12,7 +12,8 @@ object KeyWords {
   def of(word: Expression, rows: ColumnarRows): Array[Long] = word match {
     case column: BoundReference => rows.words(column.ordinal)
     case CollationAwareXxHash64(parts, seed) if parts.forall(plainColumn.isDefinedAt) =>
-      val hashes = Array.fill(rows.size)(seed)
+      val hashes = new Array[Long](rows.size)
+      java.util.Arrays.fill(hashes, seed)
       parts.map(plainColumn).foreach(ordinal => hashInto(hashes, rows.columns()(ordinal)))
       hashes
     case hash =>
@@ -20,6 +21,11 @@ object KeyWords {
       val words = new Array[Long](rows.size)
       java.util.Arrays.setAll(words, (row: Int) => project(view.at(row)).getLong(0))
       words
+  }
+
+  def reads(word: Expression, column: Int): Boolean = word.exists {
+    case read: BoundReference => read.ordinal == column
+    case _ => false
   }
 
   /** Integers, and strings that are compared by their bytes. Spark hashes those just as they lie in our columns. */

@@ -8,49 +8,61 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Success, Try}
 
-import hypercube.spark.executor.{DriverRequest, ExecutorCommand, ExecutorRuntime, FailureReply, MessageSerializer}
+import hypercube.spark.executor.{
+  DriverRequest,
+  ExecutorCommand,
+  ExecutorReading,
+  ExecutorRuntime,
+  FailureReply,
+  MessageSerializer
+}
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.{SparkContext, SparkEnv}
-import org.apache.spark.sql.hypercube.{FreeSpace, RpcEndpoints, SparkSchedulerState}
+import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
   val scheduler = new SparkSchedulerState(context)
 
-  private[driver] val traffic = new Traffic
-  private[driver] val procession = new Procession(scheduler)
   private[driver] val slowExecutors = new SlowExecutorTracker(scheduler)
-  private[driver] val scratch = new ScratchBudget(() => freeSpace(1.second))
 
   private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
-  private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
+  private val layoutBytes = new ConcurrentHashMap[Int, (Any, Map[String, Long])]().asScala
   private val peers = new PeerDirectory(this)
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
+
+  val scheduling = new SchedulerHost(this)
 
   /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
   def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)
 
   /** What the cells on each of those may hold, beside its layouts. */
   def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
-    ExecutorRuntime.storedBytes(bytes) -
-      layoutBytes.values.flatMap(_.get(executor)).sum.min(ExecutorRuntime.layoutBytes(bytes))
+    val byOwner = layoutBytes.values.groupMapReduce(_._1)(_._2.getOrElse(executor, 0L))(_ max _)
+    ExecutorRuntime.storedBytes(bytes) - byOwner.values.sum.min(ExecutorRuntime.layoutBytes(bytes))
   }
 
   /** What the executors' disks have free, if each is to take as much as the fullest can. */
   def freeScratchBytes: Long = {
-    val disks = freeSpace(3.seconds).groupMapReduce(_.disk)(_.bytes)(_ min _).values
+    val disks = measureExecutors(3.seconds).map(_.freeSpace).groupMapReduce(_.disk)(_.bytes)(_ min _).values
     disks.minOption.getOrElse(0L) * disks.size
   }
 
-  /** @param bytes by executor, or empty once the layout is gone */
-  def setLayoutBytes(layout: Int, bytes: Map[String, Long]): Unit =
-    layoutBytes.updateWith(layout)(_ => Some(bytes).filter(_.nonEmpty))
+  /**
+   * @param owner parts with the same owner hold the same memory, as the generations of one layout share its shards
+   * @param bytes by executor
+   */
+  def setLayoutBytes(part: Int, owner: Any, bytes: Map[String, Long]): Unit = layoutBytes(part) = (owner, bytes)
+
+  def forgetLayoutBytes(part: Int): Unit = layoutBytes -= part
 
   /**
    * As [[executorMemory]], after a task has been sent to each executor that has yet to run one of ours. One that has no
    * slot free for a while is left out.
    */
   def greetExecutors(): Map[String, Long] = {
+    if (scheduler.executors.isEmpty && context.getConf.getBoolean("spark.dynamicAllocation.enabled", false))
+      awaitAnExecutor()
     greet(scheduler.locations.transform((_, place) => place._2))
     executorMemory
   }
@@ -69,6 +81,13 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
           .toMap)
       askAll(ExecutorCommand.RemoveShuffle(id), DriverRuntime.LongestRemoval)
     } finally scheduler.removeShuffle(id)
+  }
+
+  /** Dynamic allocation starts an executor only for a task that waits. That task may never run, if others take the slots. */
+  private def awaitAnExecutor(): Unit = {
+    val job = context.submitJob(context.makeRDD(Seq("any"), 1), DriverRuntime.greet, Seq(0), (_, _: Unit) => (), ())
+    try while (scheduler.executors.isEmpty && !job.isCompleted) Try(Await.ready(job, 100.millis))
+    finally job.cancel()
   }
 
   /** @param places by executor, its preferred location */
@@ -97,7 +116,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
   def ping(): Unit = {
     rpc.ping()
-    traffic.size
+    scheduling.scheduler.unfinishedRounds
   }
 
   /** Sends the command to every executor, and returns the future answers. */
@@ -120,8 +139,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers(round) = new WeakReference(handler)
   }
 
-  private def freeSpace(timeout: FiniteDuration): Seq[FreeSpace] =
-    askAll(ExecutorCommand.MeasureDisk, timeout).map(MessageSerializer.read[FreeSpace])
+  private[driver] def measureExecutors(timeout: FiniteDuration): Seq[ExecutorReading] =
+    askAll(ExecutorCommand.Measure, timeout).map(MessageSerializer.read[ExecutorReading])
 
   private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic

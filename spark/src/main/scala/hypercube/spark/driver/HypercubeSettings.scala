@@ -2,6 +2,7 @@ package hypercube.spark.driver
 
 import scala.jdk.CollectionConverters._
 
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.plan.OptimizerFeatures
 import hypercube.core.tile.TileBlockHeader
 import org.apache.spark.sql.internal.SQLConf
@@ -15,7 +16,7 @@ final case class HypercubeSetting(name: String, defaultValue: String, doc: Strin
 
   private def read[T](conf: SQLConf, expected: String)(parse: String => Option[T]): T = {
     val text = conf.getConfString(name, defaultValue)
-    parse(text.trim).getOrElse(throw new IllegalArgumentException(s"$name must be $expected, not '$text'"))
+    parse(text.trim).getOrElse(throw new CodedException(ErrorCode.BAD_OPTION, s"$name must be $expected, not '$text'"))
   }
 }
 
@@ -45,18 +46,21 @@ object HypercubeSettings {
   // With this and two other changes, a query of a night cost 10 core-nanoseconds a transfer and not 45, in a night of
   // 2,000 and not 198; alone, it took a night of 200 from 54 s to 53. It is off because a query that stands alone has
   // nothing to share. `night` turns it on unless given --no-share; do so too for a batch of your own with many
-  // similar queries. See "Covering queries" in journal/reduce-then-join.md, and docs/performance.md.
+  // similar queries. See "Covering queries" in journal/reduce-then-join.md, and journal/earlier-figures.md.
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
-  // In single runs at scale 1, a marketplace night took 12% less CPU time with this, and a layered night 11% more. It
-  // is off because that shows no sure gain, and the whole suite has not passed with it. Turn it on for nights that
-  // mostly group or rank whole tables. See journal/vector-grouping.md.
   private val Vector =
-    setting("vector", false, "Run the operators above a join or a reduction on batches of columns, where they can be.")
+    setting("vector", true, "Run the operators of joins and of nights on batches of columns, where they can be.")
   private val StayRows = setting(
     "stayRows",
     1000000,
-    "An input of this many rows stays where it is if the rest of its block is small enough to copy; 0 means never.")
+    "An input of this many rows stays where it is if the rest of its block is small enough to copy, or lies by the same key in a layout; 0 means never."
+  )
+  private val YieldBytes = setting(
+    "yieldBytes",
+    16 << 20,
+    "Outside a night, a query that reads a table of this size that is not the store's leaves to Spark the joins that cost less there; 0 means never."
+  )
   private val Shards = setting("shards", 0, "The shards that a layout is cut into; 0 goes by the data and the cores.")
   private val LayoutMemory = setting(
     "layoutMemory",
@@ -74,6 +78,10 @@ object HypercubeSettings {
     "vectorMemory",
     0,
     "The bytes that a task's vector operators may hold before they work from disk; 0 goes by the executor's memory.")
+  private val PlanMemory = setting(
+    "planMemory",
+    0,
+    "The bytes that one query's plan may be forecast to take on a gateway; 0 means a quarter of its heap.")
   private val BlockRows =
     setting("blockRows", 65536, "The most rows in a block of the shuffle, and in a batch of the join.")
   private val Slices = setting("slices", 0, "The slices that each cell is cut into; 0 goes by the work.")
@@ -96,11 +104,13 @@ object HypercubeSettings {
       Share,
       Vector,
       StayRows,
+      YieldBytes,
       Shards,
       LayoutMemory,
       LayoutScratch,
       CellMemory,
       VectorMemory,
+      PlanMemory,
       BlockRows,
       Slices,
       Eager
@@ -117,9 +127,21 @@ object HypercubeSettings {
 
   private[spark] def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
 
+  /** Whether joins over survivors may run where those lie. A setting that asks for a certain grid gets it. */
+  private[spark] def mayProbe(conf: SQLConf): Boolean = {
+    val own = tuning(conf)
+    areVectorsEnabled(conf) && own.workers.isEmpty && own.slices.isEmpty && own.stayRows.isDefined
+  }
+
+  /** A setting that asks for a certain grid gets it. */
+  private[spark] def yieldBytes(conf: SQLConf): Option[Long] =
+    YieldBytes.count(conf, Long.MaxValue).filter(_ => Workers.count(conf, MaxWorkers).isEmpty && !Eager.isOn(conf))
+
   private[spark] def areVectorsEnabled(conf: SQLConf): Boolean = Vector.isOn(conf)
 
-  private[spark] def vectorMemory(conf: SQLConf): Option[Long] = VectorMemory.count(conf, Long.MaxValue)
+  def vectorMemory(conf: SQLConf): Option[Long] = VectorMemory.count(conf, Long.MaxValue)
+
+  private[spark] def planMemory(conf: SQLConf): Option[Long] = PlanMemory.count(conf, Long.MaxValue)
 
   private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(
     Workers.count(conf, MaxWorkers).map(_.toInt),

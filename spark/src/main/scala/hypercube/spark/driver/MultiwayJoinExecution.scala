@@ -2,9 +2,9 @@ package hypercube.spark.driver
 
 import scala.concurrent.duration._
 
-import hypercube.core.plan.{ClusterCapacity, GridPlan, GridPlanner}
+import hypercube.core.plan.{GridPlan, GridPlanner}
 import hypercube.core.report.JoinEstimate
-import hypercube.core.schedule.JoinStageScheduler
+import hypercube.core.schedule.{JoinStageScheduler, RoundLease}
 import hypercube.core.shuffle.TileSchema
 import hypercube.core.stats.StatisticsCollector
 import hypercube.spark.executor._
@@ -24,6 +24,7 @@ import org.apache.spark.sql.hypercube.ReplicatedRdd
  *
  * @param scope owns all that the round stores, so a round needs no cleaning up, however it ends
  * @param reduced by source, what it reads instead of its table
+ * @param survivors the rows that the sources read from a layout
  */
 private[spark] final class MultiwayJoinExecution(
     session: SparkSession,
@@ -32,7 +33,8 @@ private[spark] final class MultiwayJoinExecution(
     conf: HypercubeConf,
     progress: JoinProgress,
     reduced: Map[Int, ReducedInput] = Map.empty,
-    limit: RowLimit = RowLimit.none) {
+    limit: RowLimit = RowLimit.none,
+    survivors: Long = 0) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
   private val room = new Room(runtime, conf)
@@ -71,27 +73,24 @@ private[spark] final class MultiwayJoinExecution(
   }
 
   /**
-   * Runs every step up to the estimate. The returned function waits for memory and then gives the join's RDD. Rows move
-   * only when that RDD is read.
+   * Runs every step up to the estimate. The returned function gives the join's RDD. Rows move only when that RDD is read.
    */
   def prepare(totals: Option[GroupedOutput], listener: QueryListener): () => RDD[InternalRow] = {
     listener.follow(progress)
     listener.moved(inputs.copiedRows)
     if (ReplicatedRdd.under(inputs.scan).exists(_.lacksACopy)) progress.addNote(ReplicatedRdd.OneCopyWarning)
-    val ticket = runtime.traffic.enter()
-    val place = new runtime.procession.Place
-    def leaveQueues(): Unit = {
-      place.leave()
-      if (ticket.leave()) progress.enter("done")
+    val round = runtime.scheduling.openRound(scope)
+    def finish(): Unit = if (round.finish()) progress.enter("done")
+    lease.onRelease {
+      finish()
+      round.close()
     }
-    lease.onRelease(leaveQueues())
-    val ready = map(inTurn(place, listener), Some(ticket))
+    val ready = map(inTurn(round, listener), Some(round))
     inputs.release()
     listener.sent(0, inputs.sentBytes)
     listener.announce()
     ready.fold[() => RDD[InternalRow]] {
-      place.leave()
-      ticket.leave()
+      round.finish()
       // The query must not seem to be joining while its estimate is still being made.
       () => {
         Seq("join", "done").foreach(progress.enter)
@@ -100,73 +99,70 @@ private[spark] final class MultiwayJoinExecution(
     } { work =>
       def onClaim(fetchMillis: Long): Unit = {
         progress.fetched(fetchMillis)
-        if (work.joinScheduler.openPartitions == 0) leaveQueues() else ticket.beginJoining()
+        val open = work.joinScheduler.openPartitions
+        if (open == 0) finish() else round.advanced(open, () => work.joinScheduler.partitionsInDemand)
       }
       val joined = join(work, totals, onClaim)
-      place.mapped(() => 0)
       () => {
         progress.enter("join")
-        place.mapped(() => work.joinScheduler.partitionsInDemand)
-        listener.heldBack(admit(ticket, work))
         joined
       }
     }
   }
 
-  /** In a batch, a round waits for its turn, and is planned again if a machine has come or gone meanwhile. */
-  private def inTurn(place: Procession#Place, listener: QueryListener): PlannedJoin =
-    planned.plan.filter(_ => conf.isInBatch).fold(planned) { plan =>
-      progress.enter("turn")
-      listener.heldBack(place.await(plan.workNanos, plan.grid.cells.size))
-      val capacity = room.capacity
-      if (capacity.machines == planned.capacity.machines) planned
-      else PlannedJoin.of(block, reduced, statistics, capacity, conf)
+  /** Waits until the round may map. In a batch, it is planned again if a machine has come or gone meanwhile. */
+  private def inTurn(round: RoundLease, listener: QueryListener): PlannedJoin = {
+    awaitGrant(planned, round, listener)
+    val capacity = room.capacity
+    if (!conf.isInBatch || planned.plan.isEmpty || capacity.machines == planned.capacity.machines) planned
+    else {
+      val again = PlannedJoin.of(block, reduced, statistics, capacity, conf)
+      awaitGrant(again, round, listener)
+      again
+    }
+  }
+
+  /**
+   * The plan's forecast of the tiles is good enough where the disks have plenty of room. A round waits for them, or is
+   * refused, only on the exact size, which a dry run gives.
+   */
+  private def awaitGrant(planned: PlannedJoin, round: RoundLease, listener: QueryListener): Unit =
+    for (plan <- planned.plan) {
+      def isGranted(tiles: Map[String, Long], isForecast: Boolean): Boolean = {
+        var granted = false
+        listener.heldBack { granted = round.await(room.demand(plan, planned.capacity, tiles, isForecast)) }
+        granted
+      }
+      if (conf.isInBatch) progress.enter("turn")
+      val forecast =
+        inputs.shares.transform((_, share) => (share * MultiwayJoinExecution.ForecastMargin * plan.tileBytes).toLong)
+      if (!isGranted(forecast, isForecast = true)) {
+        isGranted(inputs.run(mapPass(plan, dryRun = true)).get.bytesByExecutor, isForecast = false)
+      }
     }
 
-  /** Runs the map stage, as a dry run if there is no ticket. Returns None if some atom has no rows. */
-  private def map(planned: PlannedJoin, ticket: Option[Traffic#Ticket]): Option[Ready] = {
+  private def mapPass(plan: GridPlan, dryRun: Boolean): MapPass = {
+    val outputBytes =
+      (plan.tileBytes / MultiwayJoinExecution.MostExtraOutputs).max(MultiwayJoinExecution.LeastOutputBytes)
+    MapPass(plan.grid.routing, conf.blockRows, outputBytes, dryRun)
+  }
+
+  /** Runs the map stage, as a dry run if there is no lease. Returns None if some atom has no rows. */
+  private def map(planned: PlannedJoin, round: Option[RoundLease]): Option[Ready] = {
     if (planned.plan.isEmpty) progress.estimated(planned.estimates.empty, None)
     planned.plan.map { plan =>
       progress.enter("map")
-      val outputBytes =
-        (plan.tileBytes / MultiwayJoinExecution.MostExtraOutputs).max(MultiwayJoinExecution.LeastOutputBytes)
-      val pass = MapPass(plan.grid.routing, conf.blockRows, outputBytes, dryRun = ticket.isEmpty)
-      val mapped = if (pass.dryRun) inputs.run(pass).get else write(pass, plan, planned.capacity)
-      val joinScheduler = room.place(plan, mapped, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
+      val pass = mapPass(plan, dryRun = round.isEmpty)
+      val mapped = inputs.run(pass).get
+      val tiles = mapped.bytesByExecutor
+      round.foreach(_.mapped(Room.boxed(tiles), Room.boxed(room.spilled(plan, planned.capacity, tiles))))
+      val joinScheduler =
+        room.place(plan, mapped, planned.capacity, survivors, () => round.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
       progress.spreadOver(planned.capacity.machines)
       progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))
       new Ready(plan, pass, mapped, room.breakableRows(mapped, planned.capacity), joinScheduler)
     }
-  }
-
-  /**
-   * Writes the tiles once the disks have room for them and for the cells. The plan's forecast is good enough where
-   * there is plenty. A round waits or is refused only on the exact size, which a dry run gives.
-   */
-  private def write(pass: MapPass, plan: GridPlan, capacity: ClusterCapacity): MapPassResult = {
-    def spilled(tiles: Map[String, Long]) = {
-      val executors = runtime.executorMemory.keySet
-      executors.map(_ -> (tiles.values.sum * room.spilledPerTileByte(plan, capacity) / executors.size).toLong).toMap
-    }
-    def needed(tiles: Map[String, Long]) = (tiles.toSeq ++ spilled(tiles)).groupMapReduce(_._1)(_._2)(_ + _)
-    val forecast =
-      inputs.shares.transform((_, share) => (share * MultiwayJoinExecution.ForecastMargin * plan.tileBytes).toLong)
-    val reservation = runtime.scratch.tryReserve(scope.root, needed(forecast)).getOrElse {
-      runtime.scratch.reserve(scope.root, needed(inputs.run(pass.copy(dryRun = true)).get.bytesByExecutor))
-    }
-    lease.onRelease(reservation.close())
-    val mapped = inputs.run(pass).get
-    reservation.mapped(mapped.bytesByExecutor, spilled(mapped.bytesByExecutor))
-    mapped
-  }
-
-  /** An executor with one core holds one cell at a time, so there the slots admit only what fits. */
-  private def admit(ticket: Traffic#Ticket, work: Ready): Unit = if (room.capacity.cores > 1) {
-    val memories = runtime.memoryForCells.values
-    val cellBytes = math.min(work.plan.cellBytes, memories.maxOption.getOrElse(0L))
-    val (cells, joinScheduler) = (work.plan.grid.cells.size, work.joinScheduler)
-    ticket.admit(() => cellBytes * math.min(cells, joinScheduler.partitionsInDemand), memories.sum)
   }
 
   private def join(ready: Ready, totals: Option[GroupedOutput], onClaim: Long => Unit): RDD[InternalRow] = {

@@ -17,6 +17,9 @@ trait QueryListener {
   /** An estimate belongs to an SQL execution, and Spark Connect plans a query before it begins one. No row may move then. */
   def canTellEstimate: Boolean
 
+  /** Does work that gathers statistics, which waits for no estimate and is in no report. */
+  def unreported[T](session: SparkSession)(work: => T): T
+
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
 
@@ -31,6 +34,9 @@ trait QueryListener {
 
   /** Marks a wait for other queries, as for memory or a turn, so that a watchdog can tell when all of them wait. */
   def heldBack(waiting: => Unit): Unit
+
+  /** Charges the query for the copies that are about to be made of a join's side. It may throw to refuse them. */
+  def copied(operator: Int, rows: Long, networkBytes: Long): Unit
 
   /** Counts rows that moved outside the cube. */
   def moved(otherRows: Long): Unit

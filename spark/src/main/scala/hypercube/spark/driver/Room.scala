@@ -4,8 +4,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.{ClusterCapacity, GridPlan}
-import hypercube.core.schedule.{JoinStageScheduler, SchedulingOptions}
-import hypercube.spark.executor.MapPassResult
+import hypercube.core.schedule.{JoinStageScheduler, RoundDemand, SchedulingOptions}
+import hypercube.spark.executor.{MapPassResult, ShuffleBuffers}
 
 /** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
 private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
@@ -13,20 +13,40 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     val machines = math.max(1, runtime.scheduler.executors.size)
     val cores = math.max(1, runtime.scheduler.slots / machines)
     val queries = crowd.max(1).min(Room.LargestCrowd)
-    val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30) / Seq(cores, queries, 2).min
+    val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30)
     new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
   }
 
-  /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
+  /** How many tasks the round could use. Little work gets few, since each has a price. */
+  def tasks(plan: GridPlan, capacity: ClusterCapacity): Int = math.min(
+    capacity.machines * capacity.cores,
+    math.max(worthwhileTasks(plan, capacity), math.min(plan.grid.cells.size, math.min(3, capacity.machines))))
+
+  /** @param tiles bytes by executor */
+  def demand(plan: GridPlan, capacity: ClusterCapacity, tiles: Map[String, Long], isForecast: Boolean): RoundDemand = {
+    val scratch = (tiles.toSeq ++ spilled(plan, capacity, tiles)).groupMapReduce(_._1)(_._2)(_ + _)
+    new RoundDemand(
+      tasks(plan, capacity),
+      plan.workNanos,
+      plan.grid.cells.size,
+      plan.cellBytes.min(runtime.memoryForCells.values.maxOption.getOrElse(0L)),
+      Room.boxed(scratch),
+      isForecast,
+      conf.isInBatch
+    )
+  }
+
+  /** Little work gets few slices, and much work gets enough to end evenly. */
   def place(
       plan: GridPlan,
       mapped: MapPassResult,
       capacity: ClusterCapacity,
+      survivors: Long,
       hasRunConcurrently: () => Boolean): JoinStageScheduler = {
     val cells = plan.grid.cells.size
     val slots = capacity.machines * capacity.cores
-    val worthwhile = math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
-    val partitionCount = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, capacity.machines))))
+    val worthwhile = worthwhileTasks(plan, capacity)
+    val partitionCount = tasks(plan, capacity)
     val slices =
       conf.slices.getOrElse(math.min(worthwhile, Room.SlicesPerPartition * math.max(partitionCount, cells)) / cells)
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
@@ -39,7 +59,8 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
       math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
       capacity.machines,
       if (hasLongFetches) mappersShare else 0,
-      conf.hasFullReserve
+      conf.hasFullReserve,
+      (Room.UnevenShards * survivors / capacity.machines).ceil.toLong
     )
     new JoinStageScheduler(plan, mapped.totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
@@ -52,22 +73,29 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     (mapped.totals.rows.values.sum / capacity.machines).max(mapped.largestSplitRows)
 
   /**
-   * What cells may put on disk for each byte of the tiles. On a cluster they are all kept there, in case an output is
+   * What cells may put on each executor's disk. On a cluster they are all kept there, in case an output is
    * lost. Otherwise each slot has one at a time, if they are too large for memory.
    */
-  def spilledPerTileByte(plan: GridPlan, capacity: ClusterCapacity): Double = {
+  def spilled(plan: GridPlan, capacity: ClusterCapacity, tiles: Map[String, Long]): Map[String, Long] = {
     val cells = plan.grid.cells.size
     val areKept = !runtime.context.isLocal
-    val spilled =
+    val onDisk =
       if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
-    plan.copies * spilled / cells
+    val executors = runtime.executorMemory.keySet
+    executors.map(_ -> (tiles.values.sum * plan.copies * onDisk / cells / executors.size).toLong).toMap
   }
 
+  private def worthwhileTasks(plan: GridPlan, capacity: ClusterCapacity): Int =
+    math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
+
   /** For given workers, the plan does not depend on what else happens to be running. */
-  private def crowd: Int = if (conf.workers.isDefined) 1 else runtime.traffic.size
+  private def crowd: Int = if (conf.workers.isDefined) 1 else runtime.scheduling.scheduler.unfinishedRounds
 }
 
 private object Room {
+
+  /** An executor may hold this many times the mean share of survivors, as when another has no shards yet. */
+  private val UnevenShards = 1.5
   val TaskNanos = 15e6
 
   /** Reckoning with a larger one only makes the last query run long. */
@@ -77,7 +105,10 @@ private object Room {
 
   /** A mapper with less has one segment. Its loss wastes nothing, since a cell keeps each run of tiles that has come. */
   private val AtOnceRows = 1000000L
-  private val AtOnceBytes = 24L << 20
+  private val AtOnceBytes = ShuffleBuffers.LeastBytes
+
+  def boxed(bytes: Map[String, Long]): java.util.Map[String, java.lang.Long] =
+    bytes.transform((_, count) => Long.box(count)).asJava
 
   private final class Cluster(runtime: DriverRuntime, lingers: Boolean, concurrent: () => Boolean)
       extends JoinStageScheduler.ClusterView {
@@ -85,7 +116,7 @@ private object Room {
     override def executors: java.util.Set[String] = runtime.scheduler.executors.asJava
     override def outlivesAnExecutor: Boolean = !runtime.context.isLocal
     override def isFull(executor: String): Boolean = runtime.scheduler.isFull(executor)
-    override def hasSlotsToSpare: Boolean = lingers && runtime.traffic.size == 1
+    override def hasSlotsToSpare: Boolean = lingers && runtime.scheduling.scheduler.unfinishedRounds == 1
     override def hasRunConcurrently: Boolean = concurrent()
     override def isSlow(executor: String): Boolean = runtime.slowExecutors.has(executor)
     override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =

@@ -6,7 +6,7 @@ import scala.collection.mutable
 import scala.reflect.ClassTag
 import scala.util.control.NonFatal
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.executor.{DriverRequest, ExecutorRuntime, FailureReply, MessageSerializer}
 import org.apache.spark.{Partition, TaskContext}
@@ -33,14 +33,16 @@ private[spark] final class RowLimit(limitRows: Long, refuse: Long => Unit) {
    * charges its own when it comes to their end.
    *
    * @param copies how often each row will then move
+   * @param mostRows a task sends no more, and charges them as soon as it has so many
    */
-  def chargedByTasks[T: ClassTag](items: RDD[T], copies: Int)(rowsIn: T => Int): RDD[T] =
+  def chargedByTasks[T: ClassTag](items: RDD[T], copies: Int, mostRows: Long = Long.MaxValue)(
+      rowsIn: T => Int): RDD[T] =
     if (!isSet || copies == 0) items
     else {
       val runtime = DriverRuntime.of(items.context)
       val (account, handler) = (runtime.scheduler.newShuffleId(), new Charges(copies))
       runtime.open(account, handler)
-      new RowLimit.ChargedRdd(items, rowsIn, account, handler)
+      new RowLimit.ChargedRdd(items, rowsIn, mostRows, account, handler)
     }
 
   /** For rows that are stored where they are computed, and on a second executor if there can be one. */
@@ -56,7 +58,7 @@ private[spark] final class RowLimit(limitRows: Long, refuse: Long => Unit) {
         try charge(if (synchronized(partitions.add(partition))) rows * copies else 0)
         catch {
           case NonFatal(refusal) =>
-            FailureReply(MessageSerializer.write(new JoinException(JoinException.Code.CANCELLED, refusal.getMessage)))
+            FailureReply(MessageSerializer.write(new CodedException(ErrorCode.CANCELLED, refusal.getMessage)))
         }
       case other => throw new IllegalArgumentException(s"$other is not for a limit on rows")
     }
@@ -70,6 +72,7 @@ private[spark] object RowLimit {
   private final class ChargedRdd[T: ClassTag](
       items: RDD[T],
       rowsIn: T => Int,
+      mostRows: Long,
       account: Int,
       @transient val handler: RequestHandler)
       extends RDD[T](items) {
@@ -77,8 +80,13 @@ private[spark] object RowLimit {
 
     override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
       var rows = 0L
-      firstParent[T].iterator(partition, task).tapEach(rows += rowsIn(_)) ++ {
-        if (rows > 0) ExecutorRuntime.here.ask[Any](account, DriverRequest.ChargeRows(partition.index, rows))
+      lazy val charged =
+        ExecutorRuntime.here.ask[Any](account, DriverRequest.ChargeRows(partition.index, rows.min(mostRows)))
+      firstParent[T].iterator(partition, task).tapEach { item =>
+        rows += rowsIn(item)
+        if (rows >= mostRows) charged
+      } ++ {
+        if (rows > 0) charged
         Iterator.empty
       }
     }

@@ -2,7 +2,7 @@ package hypercube.spark.driver
 
 import scala.collection.concurrent.TrieMap
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.executor.{DriverRequest, ExecutorRuntime}
 import org.apache.spark.{Partition, TaskContext}
@@ -29,8 +29,8 @@ private final class SameRowsRdd private (
       for (row <- 0 until chunk.size) digest += chunk.hash(columns, row)
     } ++ {
       if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition.index, rows, digest))) {
-        throw new JoinException(
-          JoinException.Code.WORKERS_LOST,
+        throw new CodedException(
+          ErrorCode.WORKERS_LOST,
           "Part of an input was read again and gave other rows, but a join needs one reading of each. " +
             "Make the query anew, or checkpoint that input first."
         )
@@ -40,7 +40,7 @@ private final class SameRowsRdd private (
   }
 }
 
-private object SameRowsRdd {
+private[spark] object SameRowsRdd {
   def of(chunks: RDD[ColumnarRows], runtime: DriverRuntime): RDD[ColumnarRows] = {
     val (account, readings) = (runtime.scheduler.newShuffleId(), new FirstReadings)
     runtime.open(account, readings)

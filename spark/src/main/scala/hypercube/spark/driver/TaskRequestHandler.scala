@@ -3,13 +3,16 @@ package hypercube.spark.driver
 import java.util.BitSet
 
 import scala.collection.mutable
+import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{JoinException, RetryBudgetExhaustedException}
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.report.RetryBudgetExhaustedException
 import hypercube.core.schedule.{JoinStageScheduler, SchedulerReply}
+import hypercube.core.tile.CorruptBlockException
 import hypercube.spark.executor._
 import org.apache.spark.Partition
-import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.sql.hypercube.{FailingDisks, SparkSchedulerState}
 
 /**
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
@@ -40,6 +43,7 @@ private final class TaskRequestHandler(
 
   /** How often each split has been mapped again to the end. Spark limits the attempts that fail. */
   private val remaps = mutable.Map.empty[Int, Int].withDefaultValue(0)
+  private val mappedAt = mutable.Map.empty[Int, Deadline].withDefaultValue(Deadline.now)
   private var checkedNanos = System.nanoTime
 
   /** The last failure of a task. If failures use up the retry budget, this error says more than the exhaustion does. */
@@ -100,6 +104,9 @@ private final class TaskRequestHandler(
     for (output <- lose(output => request.lost.contains(output.id))) {
       joinScheduler.note(
         s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
+      if (request.lost(output.id).startsWith(classOf[CorruptBlockException].getName)) {
+        FailingDisks.report(output.server.executor, mappedAt(output.splits.head))
+      }
     }
     if (System.nanoTime - checkedNanos > TaskRequestHandler.CheckNanos) {
       checkedNanos = System.nanoTime
@@ -133,10 +140,11 @@ private final class TaskRequestHandler(
   private def assign(split: Int, task: Long): RemapCommand = {
     if (remaps(split) >= TaskRequestHandler.MaxRemaps) {
       val reason = s"The output of split $split was lost ${remaps(split) + 1} times. Run the query again."
-      throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
+      throw new CodedException(ErrorCode.WORKERS_LOST, reason)
     }
     abandoned -= split
     remapping(split) = task
+    mappedAt(split) = Deadline.now
     RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(scanTask))
   }
 

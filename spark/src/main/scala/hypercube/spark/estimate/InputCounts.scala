@@ -31,20 +31,18 @@ private final class InputCounts(session: SparkSession) {
 
   /**
    * At least the most rows that have one value of the key, other than null. Keys are counted by their hash, so this is too
-   * high by about one row in [[Buckets]]. A table never changes, so the degrees of its columns are remembered.
+   * high by about one row in [[Buckets]].
    */
-  def degree(plan: LogicalPlan, key: Expression): Option[Long] = {
-    def count(rows: LogicalPlan, value: Expression) =
-      fullestBucket(rows, If(IsNull(value), Literal(null, IntegerType), new Murmur3Hash(Seq(value))), Buckets)
-    (TableSnapshot.of(plan), key) match {
-      case (Some(table), column: Attribute) if table.ordinalOf(column).isDefined =>
-        // The scan may skip rows that another query's would not.
-        def ofWholeTable = count(table.relation.get, table.columns(table.ordinalOf(column).get))
-        val name = (table.id, column.name)
-        ofTables.synchronized(Option(ofTables.get(name))).map(Long.unbox).orElse {
-          ofWholeTable.tapEach(rows => ofTables.synchronized(ofTables.put(name, rows))).headOption
-        }
-      case _ => count(plan, key)
+  def degree(plan: LogicalPlan, key: Expression): Option[Long] =
+    fullestBucket(plan, If(IsNull(key), Literal(null, IntegerType), new Murmur3Hash(Seq(key))), Buckets)
+
+  /** A table never changes, so the degrees of its columns are remembered. */
+  def degree(table: TableSnapshot, column: Int): Option[Long] = {
+    val name = (table.id, table.columns(column).name)
+    ofTables.synchronized(Option(ofTables.get(name))).map(Long.unbox).orElse {
+      degree(table.relation.get, table.columns(column))
+        .tapEach(rows => ofTables.synchronized(ofTables.put(name, rows)))
+        .headOption
     }
   }
 

@@ -2,12 +2,14 @@ package hypercube.spark.estimate
 
 import java.util.IdentityHashMap
 
-import scala.annotation.tailrec
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.spark.batch.ReducedJoin
+import hypercube.core.layout.Fanout.product
+import hypercube.core.layout.KeyDegrees
+import hypercube.spark.batch.{ReducedJoin, SurvivorScan}
 import hypercube.spark.recognise._
+import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, CollectList, CollectSet}
 import org.apache.spark.sql.catalyst.plans._
@@ -19,26 +21,54 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * Bounds the rows that a plan gives, from its scans' counted rows and their keys' largest degrees. A key's degree is the
- * most rows that have one value of it, other than null. A join gives at most one input's rows times the other's degree.
+ * Bounds the rows that a plan gives, from how the rows of its scans are spread over keys. A key's degree is the most rows that
+ * have one value of it, other than null, and a key may have several parts.
  *
- * @param countsFilters if not, it goes by whole tables, whose figures are remembered, and so seldom scans
+ * @param countsFilters if not, it goes by whole tables and their survivors, and so scans no table that is laid out
+ * @param isRehearsal whether it only tells survivors what will be asked of them. Its own figures are then of no use
+ * @param countsStrings whether a job may count the values of a column of strings that seems to have few, once for a layout
  */
-private final class OutputBound(session: SparkSession, counts: InputCounts, countsFilters: Boolean) {
+private final class OutputBound(
+    session: SparkSession,
+    counts: InputCounts,
+    countsFilters: Boolean,
+    isRehearsal: Boolean = false,
+    countsStrings: Boolean = false) {
   import OutputBound._
 
-  private val known = new IdentityHashMap[LogicalPlan, mutable.Map[Option[Expression], Double]]().asScala
+  private val scans = new ScanDegrees(session, counts)
+  private val distinct = new DistinctValues(scans.laidOut, countsStrings)
+  private val known = new IdentityHashMap[LogicalPlan, mutable.Map[Seq[Expression], KeyDegrees]]().asScala
+  private val knownGroups = new IdentityHashMap[LogicalPlan, mutable.Map[AttributeSet, Double]]().asScala
+  private val joins = new IdentityHashMap[LogicalPlan, JoinBound]().asScala
   private val definitions = mutable.Map.empty[Long, LogicalPlan]
   private val loopLimits = mutable.Map.empty[Long, Int]
 
   lazy val ofTables: OutputBound = if (countsFilters) new OutputBound(session, counts, countsFilters = false) else this
 
+  private lazy val rehearsal = new OutputBound(session, counts, countsFilters = false, isRehearsal = true)
+
   /** Infinite if an operator may give any number of rows, as a user's function over partitions may. */
-  def rows(plan: LogicalPlan): Double = most(plan, None)
+  def rows(plan: LogicalPlan): Double = {
+    if (!isRehearsal && !known.contains(plan) && joinsSurvivors(plan)) rehearsal.rows(plan)
+    degrees(plan, Nil).rows
+  }
+
+  /** With a forecast, in which a row finds one partner in each join, and a filter that has not been counted keeps it. */
+  def estimate(plan: LogicalPlan): RowEstimate = RowEstimate(rows(plan), likely(plan).min(rows(plan)))
+
+  /** The distinct combinations that these values have in the plan's rows. */
+  def groups(plan: LogicalPlan, values: Seq[Expression]): Double =
+    if (!values.forall(FlattenedJoins.isPlain)) rows(plan)
+    else {
+      val (coarse, others) = values.partition(distinct.ofComputed(plan, _).isFinite)
+      val apart = coarse.map(distinct.ofComputed(plan, _)).foldLeft(groupsOf(plan, AttributeSet(others)))(product)
+      apart.min(groupsOf(plan, AttributeSet(values)))
+    }
 
   /** What all the steps of a recursion may give before Spark stops it. Ask this before anything about a step. */
   def limitOf(loop: UnionLoop): Double = {
-    for (limit <- loop.limit; bound <- Seq(this, ofTables)) bound.loopLimits(loop.id) = limit
+    for (limit <- loop.limit; bound <- Seq(this, ofTables, rehearsal)) bound.loopLimits(loop.id) = limit
     limitOf(loop.id)
   }
 
@@ -47,55 +77,104 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
       .filter(_ >= 0)
       .fold(Unbounded)(_.toDouble)
 
-  /** The degree of the key, or all rows if there is none that can be used. */
-  private def most(plan: LogicalPlan, wanted: Option[Expression]): Double = {
-    val key = wanted.filter(key => reads(key, plan) && FlattenedJoins.isPlain(key) && isBinaryStable(key.dataType))
-    known
-      .getOrElseUpdate(plan, mutable.Map.empty)
-      .getOrElseUpdate(key.map(_.canonicalized), counted(plan, key).fold(derived(plan, key))(_.toDouble))
+  /** By the parts of the key that can be used. An empty key has one value in all rows. */
+  private def degrees(plan: LogicalPlan, wanted: Seq[Expression]): KeyDegrees = {
+    val key = wanted.filter(part => reads(part, plan) && FlattenedJoins.isPlain(part) && isBinaryStable(part.dataType))
+    val own = known.getOrElseUpdate(plan, mutable.Map.empty)
+    val found = own.getOrElse(key.map(_.canonicalized), counted(plan, key).getOrElse(derived(plan, key)))
+    own(key.map(_.canonicalized)) = found
+    if (key.size == wanted.size) found else found.withoutBuckets
   }
 
-  private def counted(plan: LogicalPlan, key: Option[Expression]): Option[Long] = plan match {
+  private def counted(plan: LogicalPlan, key: Seq[Expression]): Option[KeyDegrees] = plan match {
     case _: Project => None
-    case _ if !countsFilters && (plan.children.nonEmpty || key.exists(!_.isInstanceOf[Attribute])) => None
+    case _: LeafNode if key.nonEmpty =>
+      (if (isRehearsal) scans.announce(plan, key) else scans.of(plan, key))
+        .orElse(byCounting(plan, key.filter(countsFilters || _.isInstanceOf[Attribute])))
+    case _ if !countsFilters && plan.children.nonEmpty => None
     case Filter(condition, child) if !FlattenedJoins.isPlain(condition) =>
       val plain = FlattenedJoins.conjuncts(condition).filter(FlattenedJoins.isPlain)
       plain.reduceOption(And).flatMap(rest => counted(Filter(rest, child), key))
-    case _ => key.fold(counts.rows(plan))(counts.degree(plan, _))
+    case _ => if (key.isEmpty) counts.rows(plan).map(rows => all(rows.toDouble)) else byCounting(plan, key)
   }
 
-  private def derived(plan: LogicalPlan, key: Option[Expression]): Double = {
-    def ofChild = most(plan.children.head, key)
-    def byPosition(other: LogicalPlan) = most(other, key.map(replaced(_, plan.output.zip(other.output))))
+  private def byCounting(plan: LogicalPlan, key: Seq[Expression]): Option[KeyDegrees] =
+    key.flatMap(counts.degree(plan, _)).minOption.map(degree => KeyDegrees.atMost(Unbounded, degree.toDouble))
+
+  private def derived(plan: LogicalPlan, key: Seq[Expression]): KeyDegrees = {
+    def ofChild = degrees(plan.children.head, key)
+    def byPosition(other: LogicalPlan) = degrees(other, key.map(replaced(_, plan.output.zip(other.output))))
     plan match {
-      case Project(columns, child) => most(child, key.map(inlined(_, columns)))
-      case Aggregate(Nil, _, _, _) => 1
+      case Project(columns, child) => degrees(child, key.map(inlined(_, columns)))
+      case Aggregate(Nil, _, _, _) => all(1)
       case Aggregate(grouping, columns, child, _) =>
-        val below = key.map(inlined(_, columns)).filterNot(_.exists(_.isInstanceOf[AggregateExpression]))
-        if (below.exists(own => grouping.forall(own.semanticEquals))) 1 else most(child, below)
-      case GlobalLimit(IntegerLiteral(limit), _) => limit
+        val parts = key.map(inlined(_, columns))
+        val below = parts.filterNot(_.exists(_.isInstanceOf[AggregateExpression]))
+        val unfixed = grouping.filterNot(group => below.exists(group.semanticEquals))
+        lazy val ofInput = degrees(child, below)
+        val own = KeyDegrees.atMost(groups(child, grouping), groups(child, unfixed))
+        if (below.isEmpty || own.largest <= 1) own
+        else own.and(if (below.size == parts.size) ofInput else ofInput.withoutBuckets)
+      case TopOfEachPartition(most, partition, child) =>
+        val unfixed = partition.filterNot(part => key.exists(part.semanticEquals))
+        val own = KeyDegrees.atMost(most * groups(child, partition), most * groups(child, unfixed))
+        if (own.largest <= 1) own else own.and(ofChild)
+      case GlobalLimit(IntegerLiteral(limit), _) => all(limit)
       case join: Join => ofJoin(join, key)
-      case cube: CubeJoin => ofBlock(cube.block, key)
-      case union: Union => union.children.map(byPosition).sum
-      case expand: Expand => expand.projections.size * rows(expand.child)
-      case generate: Generate => ofGenerator(generate, ofChild)
-      case Materialized(_, shared) => byPosition(shared.optimised)
-      case loop: UnionLoop => limitOf(loop) + loop.limit.fold(0.0)(_ => loop.children.map(rows).sum)
-      case step: UnionLoopRef => limitOf(step.loopId)
+      case cube: CubeJoin => boundOf(cube).degrees(key)
+      case union: Union => union.children.map(byPosition).reduce(_.plus(_))
+      case expand: Expand => all(expand.projections.size * rows(expand.child))
+      case generate: Generate =>
+        all(ofGenerator(generate, rows(generate.child)))
+          .and(KeyDegrees.atMost(Unbounded, ofGenerator(generate, ofChild.largest)))
+      case Materialized(_, shared) => byPosition(shared.definition)
+      case loop: UnionLoop => all(limitOf(loop) + loop.limit.fold(0.0)(_ => loop.children.map(rows).sum))
+      case step: UnionLoopRef => all(limitOf(step.loopId))
       case WithCTE(query, own) =>
         definitions ++= own.map(definition => definition.id -> definition.child)
-        most(query, key)
-      case reference: CTERelationRef => definitions.get(reference.cteId).fold(Unbounded)(rows)
-      case cached: InMemoryRelation => rows(cached.cacheBuilder.logicalPlan)
-      case sample: Sample if !sample.withReplacement => ofChild
-      case _: Filter | _: Sort | _: Window | _: WindowGroupLimit | _: LocalLimit | _: Offset | _: Tail => ofChild
-      case _: RepartitionOperation | _: RebalancePartitions | _: CollectMetrics | _: BaseEvalPython => ofChild
-      case _: SubqueryAlias | _: View | _: ResolvedHint | _: Distinct | _: Deduplicate => ofChild
-      case _: OptimizerBarrier | _: SubplanCopy | _: BroadcastJoins | _: BroadcastInput => ofChild
-      case _: SetOperation | _: TypedFilter | _: MapElements | _: AppendColumns => rows(plan.children.head)
-      case _: SerializeFromObject | _: DeserializeToObject => rows(plan.children.head)
-      case _ if key.isDefined => rows(plan)
-      case _ => plan.maxRows.fold(Unbounded)(_.toDouble)
+        degrees(query, key)
+      case reference: CTERelationRef => all(definitions.get(reference.cteId).fold(Unbounded)(rows))
+      case cached: InMemoryRelation => all(rows(cached.cacheBuilder.logicalPlan))
+      case _ if givesSomeOfItsInput(plan) => ofChild
+      case _: SetOperation | _: TypedFilter | _: MapElements | _: AppendColumns => all(rows(plan.children.head))
+      case _: SerializeFromObject | _: DeserializeToObject => all(rows(plan.children.head))
+      case _ if key.nonEmpty => all(rows(plan))
+      case _ => all(plan.maxRows.fold(Unbounded)(_.toDouble))
+    }
+  }
+
+  /** A join's tuples have no more combinations of some inputs' columns than the join of those inputs alone has tuples. */
+  private def groupsOf(plan: LogicalPlan, columns: AttributeSet): Double = {
+    def through(outputs: Seq[NamedExpression]) = columns.toSeq.map(inlined(_, outputs))
+    def byPosition(other: LogicalPlan) = groups(other, columns.toSeq.map(replaced(_, plan.output.zip(other.output))))
+    def inInputs(inputs: Seq[LogicalPlan], padding: Int) = inputs
+      .map(input => input -> columns.intersect(input.outputSet))
+      .collect { case (input, own) if own.nonEmpty => groupsOf(input, own) + padding }
+      .foldLeft(1.0)(product)
+    def structural = plan match {
+      case Project(outputs, child) => groups(child, through(outputs))
+      case Aggregate(_, outputs, child, _) if !through(outputs).exists(AggregateExpression.containsAggregate) =>
+        groups(child, through(outputs))
+      case join: Join if columns.subsetOf(join.inputSet) =>
+        val isPadded = !join.joinType
+          .isInstanceOf[InnerLike] && !(join.joinType == LeftOuter && columns.subsetOf(join.left.outputSet))
+        inInputs(join.children, if (isPadded) 1 else 0)
+      case cube: CubeJoin if columns.subsetOf(AttributeSet(cube.block.joins.inputs.flatMap(_.output))) =>
+        val holders = inputsOf(cube).filter(input => columns.exists(input.outputSet.contains))
+        val held = AttributeSet(holders.flatMap(_.output))
+        val among = cube.block.joins.conditions.flatMap(FlattenedJoins.conjuncts).filter(_.references.subsetOf(held))
+        inInputs(holders, 0).min(if (holders.size > 1) joinBound(holders, among).degrees(Nil).rows else Unbounded)
+      case union: Union => union.children.map(byPosition).sum
+      case Materialized(_, shared) => byPosition(shared.definition)
+      case scan: LeafNode => columns.toSeq.map(distinct.inScan(scan, _)).product
+      case _ if givesSomeOfItsInput(plan) && columns.subsetOf(plan.inputSet) => groupsOf(plan.children.head, columns)
+      case _ => Unbounded
+    }
+    if (columns.isEmpty) 1
+    else {
+      val own = knownGroups.getOrElseUpdate(plan, mutable.Map.empty)
+      own(columns) = own.getOrElse(columns, structural.min(rows(plan)))
+      own(columns)
     }
   }
 
@@ -107,7 +186,7 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
     case each @ (_: ExplodeBase | _: Inline) =>
       val array = each.children.head
       val collected = collectedFrom(generate.child, array).map(rows(_) + inputRows)
-      collected.getOrElse(times(inputRows, longest(generate.child, array).max(1)))
+      collected.getOrElse(product(inputRows, longest(generate.child, array).max(1)))
     case _ => Unbounded
   }
 
@@ -151,37 +230,92 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
   }
 
   /** A key on a side that is padded with nulls may have one value in all the padded rows, and so is of no use. */
-  private def ofJoin(join: Join, key: Option[Expression]): Double = {
-    lazy val inner = new InnerJoins(join.children, join.condition.toSeq, (side, own) => most(join.children(side), own))
-    def keeping(side: Int) = times(most(join.children(side), key), inner.partners(1 - side, Set(side)).max(1))
+  private def ofJoin(join: Join, key: Seq[Expression]): KeyDegrees = {
+    lazy val inner = boundOf(join)
+    def keeping(side: Int) = degrees(join.children(side), key).times(inner.fanout(side).atLeastOne)
     join.joinType match {
-      case _: InnerLike => inner.most(key)
-      case LeftExistence(_) | LeftSingle => most(join.left, key)
+      case _: InnerLike => inner.degrees(key)
+      case LeftExistence(_) | LeftSingle => degrees(join.left, key)
       case LeftOuter => keeping(0)
       case RightOuter => keeping(1)
-      case _ => inner.most(None) + join.children.map(rows).sum
+      case _ => all(inner.degrees(Nil).rows + join.children.map(rows).sum)
     }
   }
 
-  /** Survivors are some of their table's rows, so their degrees are at most the table's. */
-  private def ofBlock(block: MultiJoin, key: Option[Expression]): Double =
-    new InnerJoins(block.joins.inputs, block.joins.conditions, ofAtom(block, _, _)).most(key)
+  def atomRows(cube: CubeJoin): Seq[RowEstimate] = inputsOf(cube).map(estimate)
 
-  def atomRows(block: MultiJoin): Seq[Double] = block.joins.inputs.indices.map(ofAtom(block, _, None))
+  private def likely(plan: LogicalPlan): Double = plan match {
+    case cube: CubeJoin => inputsOf(cube).map(likely).max
+    case Join(left, _, LeftOuter | LeftSingle | LeftExistence(_), _, _) => likely(left)
+    case Join(left, right, _, None, _) => product(likely(left), likely(right))
+    case _: Join => plan.children.map(likely).max
+    case Materialized(_, shared) => likely(shared.definition)
+    case _: UnionLoopRef => 1
+    case _
+        if !plan.exists(step =>
+          step.isInstanceOf[Join] || step.isInstanceOf[CubeJoin] || step.isInstanceOf[Materialized]) =>
+      rows(plan)
+    case _ => plan.children.map(likely).sum.min(plan.maxRows.fold(Unbounded)(_.toDouble))
+  }
 
-  private def ofAtom(block: MultiJoin, atom: Int, key: Option[Expression]): Double = block match {
-    case _: ReducedJoin =>
-      val left = rows(block.sources(atom).plan)
-      if (key.isEmpty || left <= 1) left else left.min(ofTables.most(block.joins.inputs(atom), key))
-    case _ => most(block.joins.inputs(atom), key)
+  private def boundOf(join: Join): JoinBound =
+    joins.getOrElseUpdate(join, joinBound(join.children, join.condition.toSeq))
+
+  private def boundOf(cube: CubeJoin): JoinBound =
+    joins.getOrElseUpdate(cube, joinBound(inputsOf(cube), cube.block.joins.conditions))
+
+  private def joinBound(inputs: Seq[LogicalPlan], conditions: Seq[Expression]): JoinBound = {
+    def withinPeriods(input: Int, fixed: AttributeSet) = TableProbe
+      .of(fixed, Seq(inputs(input)), conditions.flatMap(FlattenedJoins.conjuncts))
+      .collect { case Seq(probe) if probe.period.nonEmpty => scans.mostPartners(probe) }
+      .getOrElse(Unbounded)
+    new JoinBound(inputs, conditions, (input, key) => degrees(inputs(input), key), withinPeriods)
   }
 }
 
 private object OutputBound {
   val Unbounded: Double = Double.PositiveInfinity
 
-  /** No rows stay none, even times infinity. */
-  def times(rows: Double, factor: Double): Double = if (rows == 0 || factor == 0) 0 else rows * factor
+  /** A filter that keeps so many rows of each partition of a window, by their numbers. */
+  private object TopOfEachPartition {
+    def unapply(plan: LogicalPlan): Option[(Double, Seq[Expression], LogicalPlan)] = plan match {
+      case Filter(condition, window: Window) =>
+        val numbers = AttributeSet(window.windowExpressions.collect {
+          case number @ Alias(WindowExpression(_: RowNumber, _), _) => number.toAttribute
+        })
+        val limits = FlattenedJoins.conjuncts(condition).collect {
+          case EqualTo(number: Attribute, _: Literal) if numbers.contains(number) => 1
+          case LessThanOrEqual(number: Attribute, IntegerLiteral(most)) if numbers.contains(number) => most
+          case LessThan(number: Attribute, IntegerLiteral(beyond)) if numbers.contains(number) => beyond
+        }
+        limits.minOption.map(most => (most.max(1).toDouble, window.partitionSpec, window.child))
+      case _ => None
+    }
+  }
+
+  /** Where nothing is known of any key. */
+  private def all(rows: Double): KeyDegrees = KeyDegrees.atMost(rows, rows)
+
+  /** Whether each of its rows is another of its input's, perhaps with more columns. */
+  private def givesSomeOfItsInput(plan: LogicalPlan): Boolean = plan match {
+    case sample: Sample => !sample.withReplacement
+    case _: Filter | _: Sort | _: Window | _: WindowGroupLimit | _: LocalLimit | _: Offset | _: Tail => true
+    case _: RepartitionOperation | _: RebalancePartitions | _: CollectMetrics | _: BaseEvalPython => true
+    case _: SubqueryAlias | _: View | _: ResolvedHint | _: Distinct | _: Deduplicate => true
+    case _: OptimizerBarrier | _: SubplanCopy | _: BroadcastJoins | _: BroadcastInput => true
+    case _ => false
+  }
+
+  private def inputsOf(cube: CubeJoin): Seq[LogicalPlan] = cube.block match {
+    case reduced: ReducedJoin => reduced.inputsOverSurvivors
+    case block => block.joins.inputs
+  }
+
+  private def joinsSurvivors(plan: LogicalPlan): Boolean = plan.exists {
+    case cube: CubeJoin => cube.block.isInstanceOf[ReducedJoin]
+    case join: Join => join.exists(_.isInstanceOf[SurvivorScan])
+    case _ => false
+  }
 
   private def reads(value: Expression, plan: LogicalPlan): Boolean =
     value.references.nonEmpty && value.references.subsetOf(plan.outputSet)
@@ -199,43 +333,5 @@ private object OutputBound {
     case _: SortArray | _: ArraySort | _: ArrayDistinct | _: ArrayFilter | _: ArrayTransform | _: Slice =>
       isCollected(array.children.head)
     case _ => false
-  }
-
-  /**
-   * From any one input, each tuple so far has at most so many partners in the next. Any order of the inputs gives a bound.
-   *
-   * @param ofInput the degree of a key in an input, or its rows
-   */
-  private final class InnerJoins(
-      inputs: Seq[LogicalPlan],
-      conditions: Seq[Expression],
-      ofInput: (Int, Option[Expression]) => Double) {
-
-    /** By input, its keys, each with the inputs that decide its value. */
-    private val keys: Map[Int, Seq[(Expression, Set[Int])]] = conditions
-      .flatMap(FlattenedJoins.conjuncts)
-      .collect { case equality @ EqualTo(x, y) if FlattenedJoins.isPlain(equality) => Seq(x -> y, y -> x) }
-      .flatten
-      .filter { case (key, _) => inputsOf(key).size == 1 }
-      .groupMap { case (key, _) => inputsOf(key).head } { case (key, value) => key -> inputsOf(value) }
-      .withDefaultValue(Nil)
-
-    def most(key: Option[Expression]): Double = inputs.indices.map { first =>
-      extended(Set(first), ofInput(first, key.filter(inputsOf(_) == Set(first))))
-    }.min
-
-    def partners(input: Int, joined: Set[Int]): Double = keys(input)
-      .collect { case (key, deciding) if deciding.subsetOf(joined) => ofInput(input, Some(key)) }
-      .minOption
-      .getOrElse(ofInput(input, None))
-
-    @tailrec private def extended(joined: Set[Int], tuples: Double): Double =
-      inputs.indices.filterNot(joined).map(next => next -> partners(next, joined)).minByOption(_._2) match {
-        case Some((next, factor)) => extended(joined + next, times(tuples, factor))
-        case None => tuples
-      }
-
-    private def inputsOf(value: Expression): Set[Int] =
-      inputs.indices.filter(input => value.references.exists(inputs(input).outputSet.contains)).toSet
   }
 }

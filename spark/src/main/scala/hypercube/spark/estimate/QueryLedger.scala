@@ -25,7 +25,7 @@ private[spark] final class QueryLedger(context: SparkContext) {
   def open(execution: Long): StatementLedger = synchronized(statements.getOrElseUpdate(execution, new StatementLedger))
 
   /** How far the bounds lie above the blocks that have been estimated under them. None if there is no bound. */
-  def beyond(blocks: Map[JoinProgress, Long]): Option[Long] =
+  def beyond(blocks: Map[JoinProgress, Long]): Option[RowEstimate] =
     synchronized(statements.values.toSeq).flatMap(_.beyond(blocks)).reduceOption(_ + _)
 }
 
@@ -33,7 +33,7 @@ private[spark] final class QueryLedger(context: SparkContext) {
 private[spark] final class StatementLedger {
   private val estimating = new ReentrantLock
   @volatile private var told: Option[Try[Unit]] = None
-  private var bound: Option[Long] = None
+  private var bound: Option[QueryEstimate.Bound] = None
   @volatile private var reckoned: Option[MostCopies] = None
   private var rounds = Vector.empty[JoinProgress]
   private val exchangeRows = mutable.Map.empty[Int, Long]
@@ -48,11 +48,11 @@ private[spark] final class StatementLedger {
    *
    * @param estimate prepares what blocks it can, and bounds the rows that will move beyond theirs, if any will
    */
-  def tellOnce(estimate: => Option[Double])(tell: => Unit): Unit = if (!isEstimating) {
+  def tellOnce(estimate: => Option[RowEstimate])(tell: => Unit): Unit = if (!isEstimating) {
     estimating.lockInterruptibly()
     try {
       if (told.isEmpty) told = Some(Try {
-        val whole = estimate.map(more => QueryEstimate.capped(estimatedRows + more))
+        val whole = estimate.map(more => (RowEstimate.exactly(estimatedRows.toDouble) + more).told)
         synchronized { bound = whole }
         tell
       })
@@ -75,7 +75,7 @@ private[spark] final class StatementLedger {
    * Each block holds itself to 1.5 times its own estimate, and so is charged that much. Only a cluster that has grown is a
    * reason to refuse. Otherwise the bound would be at fault, and the query could never be answered.
    */
-  def enforce(): Unit = for (most <- synchronized(bound)) {
+  def enforce(): Unit = for (most <- synchronized(bound).map(_.rows)) {
     val bySpark = synchronized(exchangeRows.values.sum)
     if (1.5 * estimatedRows + bySpark > 1.5 * most && hasGrown) {
       throw new RetryBudgetExhaustedException(
@@ -83,8 +83,10 @@ private[spark] final class StatementLedger {
     }
   }
 
-  private[estimate] def beyond(blocks: Map[JoinProgress, Long]): Option[Long] =
-    synchronized(bound.map(_ - rounds.flatMap(blocks.get).sum))
+  private[estimate] def beyond(blocks: Map[JoinProgress, Long]): Option[RowEstimate] = synchronized {
+    val known = rounds.flatMap(blocks.get).sum
+    bound.map(whole => RowEstimate((whole.rows - known).toDouble, (whole.forecast - known).toDouble))
+  }
 
   private def hasGrown: Boolean =
     SparkSession.getActiveSession.exists(session => reckoned.exists(MostCopies.of(session).exceed))

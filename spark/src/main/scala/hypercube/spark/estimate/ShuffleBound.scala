@@ -3,17 +3,29 @@ package hypercube.spark.estimate
 import scala.collection.mutable
 import scala.util.control.NonFatal
 
-import hypercube.core.report.{JoinException, QueryEstimate}
-import hypercube.spark.batch.{ReducedJoin, SingleCellBlock, SurvivorScan}
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.layout.LayoutSpec
+import hypercube.core.vector.stream.ThinningOperator
+import hypercube.spark.batch.{QueryReducer, ReducedJoin, RowSpread, SingleCellBlock, SurvivorScan}
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
-import hypercube.spark.estimate.OutputBound.times
+import hypercube.spark.estimate.RowEstimate.{exactly, sum, Zero}
 import hypercube.spark.recognise._
 import hypercube.spark.scope.{QueryScope, QueryScopes}
+import hypercube.spark.vector.pipeline.PlanPlacedJoins
 import org.apache.spark.SparkException
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.{
+  And,
+  Attribute,
   DynamicPruningSubquery,
+  Exists,
+  Expression,
+  InSubquery,
   IntegerLiteral,
+  IsNull,
+  Literal,
+  NamedExpression,
+  PythonFuncExpression,
   RowOrdering,
   SubqueryExpression
 }
@@ -48,45 +60,55 @@ private[spark] final class ShuffleBound(
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val counts = new InputCounts(session)
   private val outputs = new OutputBound(session, counts, countsFilters = true)
+  private val errors = new ScanDegrees(session, counts).errors
+  private val spread = new RowSpread
+  private val placeable = new java.util.IdentityHashMap[Join, Boolean]
   private val unvisited = mutable.Map.from(estimated)
   private val stored = mutable.Set.empty[(AnyRef, Boolean, Boolean)]
   private val workers = HypercubeSettings.tuning(sql).workers
 
   val copies: MostCopies = MostCopies.of(session)
-  private val MostCopies(broadcastCopies, gridCopies) = copies
+  private val broadcastCopies = exactly(copies.ofABroadcast)
+
+  /** A triangle's grid copies a row as often as the cube root of its cells. */
+  private val gridCopies = RowEstimate(copies.ofAGrid, math.cbrt(copies.ofAGrid))
 
   /** None if nothing else will move for a join. */
-  def of(optimised: LogicalPlan, scope: QueryScope): Option[Double] = ofQuery(optimised, Place(), scope)
+  def of(optimised: LogicalPlan, scope: QueryScope): Option[RowEstimate] = ofQuery(optimised, Place(), scope)
 
   /** The rows that feed no join, such as those that are grouped or sorted after the last one. */
-  def afterJoins(optimised: LogicalPlan, scope: QueryScope): Long =
-    QueryEstimate.capped(ofQuery(optimised, Place(isAfterJoins = true), scope).getOrElse(0.0))
+  def afterJoins(optimised: LogicalPlan, scope: QueryScope): RowEstimate =
+    ofQuery(optimised, Place(isAfterJoins = true), scope).getOrElse(Zero)
+
+  /** On a cluster a third of a bound is in reserve, so that after a loss Spark may fetch every row a second time. */
+  private def reserve: RowEstimate = RowEstimate(if (runtime.context.isLocal) 1 else 2 / 1.5, 1)
 
   /** Counting reads and plans what the query may never reach, so no failure of it is the query's, unless that has been stopped. */
-  private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[Double] =
-    try QueryScopes.of(session.sparkContext).apart(_ => ofPart(optimised, place).reduceOption(_ + _))
+  private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[RowEstimate] =
+    try QueryScopes.of(session.sparkContext).apart(_ => ofPart(optimised, place).reduceOption(_ + _).map(_ * reserve))
     catch {
       case NonFatal(failure) if !isCancellation(failure) && !session.sparkContext.isStopped =>
         scope.failIfStopped()
         log.warn("The rows that a query will move could not be bounded", failure)
-        Some(OutputBound.Unbounded)
+        Some(RowEstimate(OutputBound.Unbounded, 0))
     }
 
   /** For a plan that Spark plans by itself. */
-  private def ofPart(plan: LogicalPlan, place: Place): Seq[Double] =
+  private def ofPart(plan: LogicalPlan, place: Place): Seq[RowEstimate] =
     moved(plan, place.copy(mayBeReduced = place.mayBeReduced || mayReduce(plan)))
 
   /** A term for each step that moves rows. */
-  private def moved(plan: LogicalPlan, place: Place): Seq[Double] =
+  private def moved(plan: LogicalPlan, place: Place): Seq[RowEstimate] =
     Option.when(place.mayBeReduced)(plan).flatMap(reduced) match {
-      case Some(decided) => moved(decided, place.copy(mayBeReduced = false))
+      case Some(decided) =>
+        moved(decided, place.copy(mayBeReduced = false, isReduced = QueryReducer.isUnderWay(decided)))
       case None if place.isAfterJoins && isAJoin(plan) => Nil
       case None =>
         val below = place.below(plan)
         subqueriesOf(plan).flatMap(ofPart(_, below)) ++ ofReducing(plan, place) ++ ofOperator(plan, below)
     }
 
-  private def ofOperator(plan: LogicalPlan, place: Place): Seq[Double] = {
+  private def ofOperator(plan: LogicalPlan, place: Place): Seq[RowEstimate] = {
     def ofChildren = plan.children.flatMap(moved(_, place))
     def isFirstReader(rows: AnyRef) = stored.add((rows, place.feedsAJoin, place.isAfterJoins))
     plan match {
@@ -95,15 +117,16 @@ private[spark] final class ShuffleBound(
       case joins: BroadcastJoins =>
         val own = Option.when(unvisited.remove(joins.block).isEmpty)(new BroadcastExecution(session, joins.block))
         val onAGrid = if (place.mayBeReduced && place.feedsAJoin) ofBlock(joins.block.onAGrid, place) else Nil
-        ofChildren ++ own.map(_.estimate.rows.toDouble) ++ onAGrid
+        ofChildren ++ own.map(run => exactly(run.estimate.rows.toDouble)) ++ onAGrid.map(_.unlikely)
       case join: Join if BroadcastInput.isCopiedBy(join) => ofChildren
-      case join: Join => ofChildren :+ ofSparksJoin(join, place)
+      case join: Join if place.isInARecursion => ofChildren :+ ofSparksJoin(join, place)
+      case join: Join => ofChildren :+ ofPlacedJoin(join, place).getOrElse(ofSparksJoin(join, place))
       case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
       case Materialized(_, shared) if isFirstReader(shared) =>
         ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
       case cached @ InMemoryRelation(_, cache, _) if isUnfilled(cached) && isFirstReader(cache) =>
         ofPart(session.sessionState.optimizer.execute(cache.logicalPlan), place)
-      case scan: SurvivorScan => Option.when(place.counts && !place.isInACell)(scan.count.toDouble).toSeq
+      case scan: SurvivorScan => Option.when(place.counts && !place.isInACell)(ofReading(scan)).toSeq
       case _ if !place.counts || plan.children.isEmpty => ofChildren
       case _ => ofChildren ++ ofExchange(plan, place).map(_ * shuffleCopies(plan))
     }
@@ -119,58 +142,99 @@ private[spark] final class ShuffleBound(
   }
 
   /** Spark shuffles nothing to group or to sort rows that lie in one task. */
-  private def ofExchange(plan: LogicalPlan, place: Place): Option[Double] = {
-    def input = plan.children.map(rows(_, place)).sum
-    def isInOneTask = SurvivorScan.isOneTask(plan) && !plan.exists(_.isInstanceOf[Join])
+  private def ofExchange(plan: LogicalPlan, place: Place): Option[RowEstimate] = {
+    def input = sum(plan.children.map(rows(_, place)))
+    def isInOneTask = SurvivorScan.isOneTask(plan) && !plan.exists {
+      case join: Join => !needsNoExchange(join)
+      case _ => false
+    }
+    def liesBy(keys: Seq[Expression]) = {
+      val columns = keys.collect { case column: Attribute => column.exprId }.toSet
+      spread.keys(plan.children.head).exists(_.forall(columns))
+    }
     plan match {
       case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: LocalLimit | _: Sample => None
       case _: OptimizerBarrier | _: BroadcastInput | _: CollectMetrics | _: BaseEvalPython => None
       case _: SerializeFromObject | _: DeserializeToObject | _: MapElements | _: MapPartitions | _: TypedFilter => None
       case _: Command | _: WriteFiles | Sort(_, false, _, _) => None
-      case Repartition(_, false, _) => Some(fetchedBelow(plan, place)).filter(_ > 0)
+      case Repartition(_, false, _) => Some(fetchedBelow(plan, place)).filter(_.most > 0)
       case _: Aggregate | _: Window | _: WindowGroupLimit | _: GlobalLimit | _: Sort if isInOneTask => None
+      case Aggregate(grouping, columns, _, _) if liesBy(grouping) && !hasDistinct(columns) => None
+      case window: Window if liesBy(window.partitionSpec) => None
+      case limit: WindowGroupLimit if liesBy(limit.partitionSpec) => None
       case Aggregate(grouping, columns, child, _) =>
-        val isDistinct = columns.exists(_.exists(PartialFunction.cond(_) { case call: AggregateExpression =>
-          call.isDistinct
-        }))
-        Some((if (isDistinct) input else 0) + (if (grouping.isEmpty) tasks(child) else input))
-      case GlobalLimit(IntegerLiteral(limit), child) => Some(limit * tasks(child))
+        def groups = exactly(
+          ThinningOperator
+            .mostRows(boundOf(place).groups(child, grouping), input.most, GridTasksPerCore * tasks(child)))
+        val ofEachValue = if (hasDistinct(columns)) input else Zero
+        if (grouping.isEmpty) Some(ofEachValue + exactly(tasks(child)))
+        else Some(ofEachValue + (if (hasDistinct(columns) || !mergesFirst(columns)) input else input.min(groups)))
+      case GlobalLimit(IntegerLiteral(limit), child) =>
+        Some(exactly(limit * tasks(child)).min(RowEstimate(OutputBound.Unbounded, limit)))
       // A sort reads its input for a sample too.
-      case _: Sort | _: RepartitionOperation => Some(2 * (input + fetchedBelow(plan, place)))
+      case _: Sort | _: RepartitionOperation => Some((input + fetchedBelow(plan, place)) * RowEstimate(2, 1))
       case _ => Some(input)
     }
   }
 
   /** Below a step that reads its input more than once, the rows of blocks and of gathered survivors pass through a shuffle. */
-  private def fetchedBelow(plan: LogicalPlan, place: Place): Double = plan.collect {
+  private def fetchedBelow(plan: LogicalPlan, place: Place): RowEstimate = sum(plan.collect {
     case cube: CubeJoin => rows(cube, place)
-    case scan: SurvivorScan if scan.isOneTask => scan.count.toDouble
-  }.sum
+    case scan: SurvivorScan if scan.isOneTask => exactly(scan.count.toDouble)
+  })
+
+  /** Survivors that are read where they lie move only for a heavy key, or to a task that runs elsewhere. */
+  private def ofReading(scan: SurvivorScan): RowEstimate = {
+    if (scan.isOneTask) exactly(scan.count.toDouble)
+    else if (runtime.context.isLocal) Zero
+    else exactly(scan.count.toDouble).unlikely
+  }
+
+  /** None if Spark is free to choose how the join's sides meet. */
+  private def ofPlacedJoin(join: Join, place: Place): Option[RowEstimate] = JoinMethod.of(join).flatMap { method =>
+    val conditions = join.condition.toSeq
+    def staying = join.children.filter(side =>
+      spread.joinKeys(side, join.children.find(_ ne side).getOrElse(side), conditions).nonEmpty)
+    def hasKeys = ExtractEquiJoinKeys.unapply(join).exists(keys => hashJoinSupported(keys._2, keys._3))
+    if (needsNoExchange(join)) {
+      val built = if (method.build == BuildLeft) join.left else join.right
+      Some(if (method.isCopied) broadcastCopies * rows(built, place) else Zero)
+    } else
+      Option.when(!method.isCopied && hasKeys) {
+        val moving =
+          if (spread.lieTogether(join.left, join.right, conditions)) Nil
+          else if (staying.size == 1) join.children.filter(_ ne staying.head)
+          else join.children
+        sum(moving.map(side => rows(side, place) * shuffleCopies(side)))
+      }
+  }
+
+  private def needsNoExchange(join: Join): Boolean = placeable.computeIfAbsent(join, PlanPlacedJoins.canPlan)
 
   /** A reduction may gather a table's rows, with a reserve. It stores a computed input and lays it out by each of its keys. */
-  private def ofReducing(plan: LogicalPlan, place: Place): Option[Double] =
+  private def ofReducing(plan: LogicalPlan, place: Place): Option[RowEstimate] =
     Option.when(place.mayBeReduced && place.counts)(plan).collect {
-      case table: LeafNode if TableSnapshot.of(table).isDefined => 2 * rows(table, place)
+      case table: LeafNode if TableSnapshot.of(table).isDefined => (rows(table, place) * 2).unlikely
       case _: LeafNode | _: GlobalLimit if !plan.isInstanceOf[CubeJoin] =>
-        rows(plan, place) * (2 + 2 * plan.output.size)
+        rows(plan, place) * RowEstimate(2 + 2 * LayoutSpec.MOST_COPIES, 1)
     }
 
-  private def ofBlock(cube: CubeJoin, place: Place): Seq[Double] = {
+  private def ofBlock(cube: CubeJoin, place: Place): Seq[RowEstimate] = {
     val block = cube.block
     def ofInputs = block.sources.flatMap(ofSource(block, _, place))
     (unvisited.remove(block), block) match {
       case (Some(Some(fallback)), _) => ofPart(fallback, place.copy(isInACell = false))
-      case (None, cell: SingleCellBlock) => ofInputs :+ cell.estimate.rows.toDouble
+      case (None, cell: SingleCellBlock) => ofInputs :+ exactly(cell.estimate.rows.toDouble)
       case (_, _: SingleCellBlock) => ofInputs
       case (Some(None), _) => Nil
       case (None, _) =>
         val inputs = ofInputs
-        (inputs :+ gridCopies * boundOf(place).atomRows(block).sum) ++ ofFallingBack(cube, inputs.sum, place)
+        (inputs :+ gridCopies * sum(boundOf(place).atomRows(cube))) ++ ofFallingBack(cube, sum(inputs), place)
     }
   }
 
   /** The input is optimised as it will be when the block runs, since that decides Spark's joins in it. */
-  private def ofSource(block: MultiJoin, source: JoinSource, place: Place): Seq[Double] = {
+  private def ofSource(block: MultiJoin, source: JoinSource, place: Place): Seq[RowEstimate] = {
     val isInACell = block.isInstanceOf[SingleCellBlock]
     if (isInACell && SurvivorScan.isOneTask(source.plan)) moved(source.plan, place.copy(isInACell = true))
     else if (Repeatability.isPlain(source.plan)) moved(source.plan, place.copy(isInACell = isInACell))
@@ -182,27 +246,42 @@ private[spark] final class ShuffleBound(
   }
 
   /** After an error in a key or a filter, the block's joins are left to Spark one by one, and its inputs are computed anew. */
-  private def ofFallingBack(cube: CubeJoin, inputRows: Double, place: Place): Option[Double] = {
+  private def ofFallingBack(cube: CubeJoin, inputRows: RowEstimate, place: Place): Option[RowEstimate] = {
     val joins = cube.block.joins
     val steps = joins.inputs.flatMap(_.collect { case step @ (_: Filter | _: Project) => step })
-    Option.unless((joins.conditions ++ steps.flatMap(_.expressions)).forall(FlattenedJoins.cannotFail)) {
+    Option.when(errors.existIn(joins.earlyConditions, joins.inputs) || steps.exists(mayFail)) {
       val bound = if (cube.block.isInstanceOf[ReducedJoin]) outputs.ofTables else boundOf(place)
-      def ofJoins(plan: LogicalPlan): Double = plan match {
-        case _ if !FlattenedJoins.startAt(plan) => 0
-        case join: Join => inputRows + anyCopies * join.children.map(bound.rows).sum + join.children.map(ofJoins).sum
+      def ofJoins(plan: LogicalPlan): RowEstimate = plan match {
+        case _ if !FlattenedJoins.startAt(plan) => Zero
+        case join: Join =>
+          inputRows + anyCopies * sum(join.children.map(bound.estimate)) + sum(join.children.map(ofJoins))
         case _ => ofJoins(plan.children.head)
       }
-      ofJoins(cube.written.children.head)
+      ofJoins(cube.written.children.head).unlikely
     }
+  }
+
+  /** An EXISTS or an IN raises no error of its own, so one that only filters a table is as harmless as its conditions. */
+  private def mayFail(step: LogicalPlan): Boolean = {
+    def isHarmless(subquery: SubqueryExpression) =
+      !errors.existIn(subquery.children, subquery.plan +: step.children) && !subquery.plan.exists {
+        case inner @ (_: Filter | _: Project) => mayFail(inner)
+        case other => other.children.nonEmpty || TableSnapshot.of(other).isEmpty
+      }
+    val rest = step.expressions.map(_.transformDown {
+      case exists: Exists if isHarmless(exists) => Literal.TrueLiteral
+      case InSubquery(values, list) if isHarmless(list) => values.map[Expression](IsNull).reduce(And)
+    })
+    errors.existIn(rest, step.children)
   }
 
   /**
    * Spark keeps to its first choice of a broadcast if that input can be sent at once. Otherwise it may shuffle both inputs, and
    * then broadcast one that has turned out small.
    */
-  private def ofSparksJoin(join: Join, place: Place): Double = {
+  private def ofSparksJoin(join: Join, place: Place): RowEstimate = {
     def of(side: LogicalPlan) = rows(side, place)
-    def shuffled = join.children.map(side => shuffleCopies(side) * of(side)).sum
+    def shuffled = sum(join.children.map(side => of(side) * shuffleCopies(side)))
     // A cache has its true size only once it has been filled.
     def isFixed(side: LogicalPlan) =
       !place.mayBeReduced && Repeatability.isPlain(side) && !side.exists(_.isInstanceOf[InMemoryRelation])
@@ -210,7 +289,7 @@ private[spark] final class ShuffleBound(
     val buildable = Option.when(canBuildBroadcastLeft(join.joinType))(join.left) ++
       Option.when(canBuildBroadcastRight(join.joinType))(join.right)
     join match {
-      case _ if place.isInARecursion => anyCopies * join.children.map(of).sum
+      case _ if place.isInARecursion => anyCopies * sum(join.children.map(of))
       case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, _, _, _)
           if !isHinted && hashJoinSupported(leftKeys, rightKeys) =>
         val chosen =
@@ -224,10 +303,12 @@ private[spark] final class ShuffleBound(
         chosen
           .filter(isFixed)
           .fold {
-            shuffled + broadcastCopies * sent.map(of).maxOption.getOrElse(0.0)
+            shuffled + (broadcastCopies * sent.map(of).fold(Zero)(_ max _)).unlikely
           }(broadcastCopies * of(_))
       case _ =>
-        2 * (shuffled + fetchedBelow(join, place)) + broadcastCopies * join.children.map(of).max
+        (shuffled + fetchedBelow(join, place)) * RowEstimate(2, 1) + (broadcastCopies * join.children
+          .map(of)
+          .reduce(_ max _)).unlikely
     }
   }
 
@@ -239,16 +320,19 @@ private[spark] final class ShuffleBound(
     sql.autoBroadcastJoinThreshold.max(sql.getConf(SQLConf.ADAPTIVE_AUTO_BROADCASTJOIN_THRESHOLD).getOrElse(-1L))
 
   /** Spark runs a step twice if it gives few rows. Otherwise it shuffles them, and reads them to count, to go on and to answer. */
-  private def ofRecursion(loop: UnionLoop, place: Place): Seq[Double] = {
+  private def ofRecursion(loop: UnionLoop, place: Place): Seq[RowEstimate] = {
     val limit = outputs.limitOf(loop)
     val levels = loop.maxDepth.getOrElse(sql.getConf(SQLConf.CTE_RECURSION_LEVEL_LIMIT))
-    val step = ofPart(loop.recursion, place.copy(isInARecursion = true)).sum
-    ofPart(loop.anchor, place) ++ ofPart(loop.anchor, place) ++
-      Seq(times(step, 2 * (if (levels < 0) limit else levels)), 3 * (limit + loop.children.map(rows(_, place)).sum))
+    val step = sum(ofPart(loop.recursion, place.copy(isInARecursion = true)))
+    val anchor = ofPart(loop.anchor, place)
+    val found = RowEstimate(limit, 0) + sum(loop.children.map(rows(_, place)))
+    anchor ++ ofPart(loop.anchor, place) ++ Seq(
+      step * RowEstimate(2 * (if (levels < 0) limit else levels), 1),
+      found * 3)
   }
 
   /** For an input of a join that may be ours or Spark's. */
-  private def anyCopies: Int = gridCopies.max(2 + broadcastCopies)
+  private def anyCopies: RowEstimate = gridCopies.max(exactly(2) + broadcastCopies)
 
   /** The partitions that a plan's rows may lie in. */
   private def tasks(plan: LogicalPlan): Double = partitions(plan).max(4.0 * workers.getOrElse(0))
@@ -262,21 +346,23 @@ private[spark] final class ShuffleBound(
     }
   }
 
-  private def rows(plan: LogicalPlan, place: Place): Double = boundOf(place).rows(plan)
+  private def rows(plan: LogicalPlan, place: Place): RowEstimate = boundOf(place).estimate(plan)
 
   /**
    * A query is reduced so as not to scan its tables. Nor is a scan worth it for each query that groups its joins' rows, or for
    * one that may read only the first few.
    */
   private def boundOf(place: Place): OutputBound =
-    if (place.mayBeReduced || place.isAfterJoins || place.mayStopEarly) outputs.ofTables else outputs
+    if (place.mayBeReduced || place.isReduced || place.isAfterJoins || place.mayStopEarly) outputs.ofTables else outputs
 }
 
 private[spark] object ShuffleBound {
+  private val GridTasksPerCore = 4
 
   /**
    * Where an operator stands in its query.
    *
+   * @param isReduced whether its query reads survivors
    * @param isInACell whether a single cell's estimate has the survivors that are read here
    * @param isAfterJoins whether the rows that feed no join are being bounded, in place of those that feed one
    * @param mayStopEarly whether a limit above may leave most of the rows here unread
@@ -284,6 +370,7 @@ private[spark] object ShuffleBound {
   private final case class Place(
       feedsAJoin: Boolean = false,
       mayBeReduced: Boolean = false,
+      isReduced: Boolean = false,
       isInACell: Boolean = false,
       isInARecursion: Boolean = false,
       isAfterJoins: Boolean = false,
@@ -301,13 +388,32 @@ private[spark] object ShuffleBound {
     def counts: Boolean = feedsAJoin || isAfterJoins
   }
 
+  /** Bounds the rows of plans over survivors. Infinite where counting fails. */
+  def mostRows(session: SparkSession): LogicalPlan => Double = {
+    lazy val bound = new OutputBound(
+      session,
+      new InputCounts(session),
+      countsFilters = false,
+      countsStrings = session.sparkContext.isLocal)
+    plan =>
+      try bound.rows(plan)
+      catch { case NonFatal(failure) if !isCancellation(failure) => OutputBound.Unbounded }
+  }
+
   /** The count may hear of this before its query does. A job that has filled a heap is cancelled too, but alone. */
   private def isCancellation(failure: Throwable): Boolean = failure match {
-    case ours: JoinException => ours.code == JoinException.Code.CANCELLED
+    case ours: CodedException => ours.code == ErrorCode.CANCELLED
     case sparks: SparkException =>
-      sparks.getCondition == "SPARK_JOB_CANCELLED" && !sparks.getMessage.contains(JoinException.Code.OUT_OF_MEMORY.name)
+      sparks.getCondition == "SPARK_JOB_CANCELLED" && !sparks.getMessage.contains(ErrorCode.OUT_OF_MEMORY.name)
     case _ => false
   }
+
+  private def hasDistinct(columns: Seq[NamedExpression]): Boolean =
+    columns.exists(_.exists(PartialFunction.cond(_) { case call: AggregateExpression => call.isDistinct }))
+
+  /** Spark has no first phase for a function of Python's. */
+  private def mergesFirst(columns: Seq[NamedExpression]): Boolean =
+    !columns.exists(_.exists(_.isInstanceOf[PythonFuncExpression]))
 
   private def isAJoin(plan: LogicalPlan): Boolean = plan match {
     case loop: UnionLoop => hasJoin(loop)

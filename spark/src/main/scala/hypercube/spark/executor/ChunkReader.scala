@@ -6,7 +6,6 @@ import scala.collection.mutable
 
 import hypercube.core.query.JoinQuery
 import hypercube.core.tile.{ColumnarRows, InputChunk}
-import hypercube.spark.codegen.SelectionEvaluator
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 

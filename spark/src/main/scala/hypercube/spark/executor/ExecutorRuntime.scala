@@ -1,6 +1,6 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.{ConcurrentHashMap, Executors, ThreadFactory}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, ThreadFactory}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.concurrent.{ExecutionContext, Future}
@@ -10,7 +10,7 @@ import hypercube.core.shuffle.{MemoryBudget, SharedBudget}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.limits.TaskReaper
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
+import org.apache.spark.sql.hypercube.{ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
 
 /** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
@@ -98,7 +98,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
       Future { files.removeAll(id); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
-    case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
+    case ExecutorCommand.Measure =>
+      def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos)
+      Future(MessageSerializer.write(reading))(waitingThreads)
+    case ExecutorCommand.HoldToShares(coresByQuery, all) =>
+      HeldTasks.throttle.hold(coresByQuery.transform((_, share) => Double.box(share)).asJava, all)
+      Future.successful(Array.emptyByteArray)
   }
 
   /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
@@ -123,7 +128,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
           }
           .flatMap { parts =>
             ExecutorRuntime.alwaysCompleting {
-              val result = scanTask.pass.mergeAll(parts.flatMap(_._2))
+              val result = scanTask.pass.answer(scanTask, parts.flatMap(_._2))
               MessageSerializer.write(PassResult(env.executorId, parts.flatMap(_._1).toArray, kept = true, result))
             }(ExecutionContext.parasitic)
           }(ExecutionContext.parasitic)
@@ -138,6 +143,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   }
 
   private def close(): Unit = {
+    HeldTasks.throttle.hold(java.util.Map.of(), cores)
     layouts.close()
     peers.close()
     Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
@@ -152,10 +158,17 @@ object ExecutorRuntime {
   def here: ExecutorRuntime = synchronized {
     if (!current.exists(_.env eq SparkEnv.get)) {
       current.foreach(_.close())
-      current = Some(new ExecutorRuntime(SparkEnv.get))
+      current = Some(create(SparkEnv.get))
     }
     current.get
   }
+
+  /**
+   * On a thread that no cancellation interrupts. A runtime that had registered with the driver and was then abandoned
+   * would take shards and rounds, and lose them when the next task registered another.
+   */
+  private def create(env: SparkEnv): ExecutorRuntime =
+    CompletableFuture.supplyAsync(() => new ExecutorRuntime(env), new Thread(_, "hypercube-start").start()).join()
 
   /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
   private def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {

@@ -1,6 +1,8 @@
 package hypercube.spark.executor
 
-import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout}
+import java.util.BitSet
+
+import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.ReductionPlan
 import hypercube.spark.codegen.SessionSettings
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -11,22 +13,60 @@ sealed trait LayoutCommand extends Serializable
 
 object LayoutCommand {
 
-  /** Answered with the executor's [[PeerAddress]]. */
+  /** Answered with the executor's [[PeerAddress]] and the number of its cores. */
   case object Listen extends LayoutCommand
 
   /**
    * Makes the executor a member. Every member must have answered before any is told to build.
    *
    * @param heapBytes the most of its heap that the layout may hold
+   * @param deputies by shard, the member that backs up the survivors of covering queries
+   * @param predecessor the generation that it inherits from, unless this executor has nothing of that
    */
-  final case class Open(self: Int, members: Seq[PeerAddress], heapBytes: Long) extends LayoutCommand
+  final case class Open(
+      self: Int,
+      members: Seq[PeerAddress],
+      assignment: ShardAssignment,
+      deputies: Array[Int],
+      heapBytes: Long,
+      predecessor: Option[Int])
+      extends LayoutCommand
 
   /** Goes to every member. Answered once it has heard from all the others, so that one that is cut off costs no rows. */
   case object TryLinks extends LayoutCommand
 
-  /** Answered with a [[BuiltLayout]]. */
-  final case class Build(spec: LayoutSpec, tables: Seq[TableScan], workingBytes: Long, settings: SessionSettings)
+  /**
+   * Answered with a [[BuiltLayout]].
+   *
+   * @param inherited the shards that their owners have from the predecessor
+   * @param shipped those that other members have from it
+   */
+  final case class Build(
+      spec: LayoutSpec,
+      tables: Seq[TableScan],
+      inherited: BitSet,
+      shipped: BitSet,
+      workingBytes: Long,
+      settings: SessionSettings)
       extends LayoutCommand
+
+  /**
+   * Goes to every member, which takes over the survivors of these covering queries from the predecessor. Answered with
+   * those of which nothing is missing, and the bytes that the member has sent.
+   *
+   * @param id names its steps in the exchange, and is taken from the reductions' numbers
+   * @param sources by shard, a member that has them
+   */
+  final case class InheritCovers(id: Long, reductions: Array[Long], sources: Array[Int]) extends LayoutCommand
+
+  /** Answered with the nanoseconds that the member's threads have spent on passes. */
+  case object BusyTime extends LayoutCommand
+
+  /** Says that a large layout will soon be built. It is for no generation in particular. */
+  case object WarmUp extends LayoutCommand
+
+  /** Goes to the first member. Answered with how many reductions wait for memory for bitmaps, and for masks. */
+  case object CountWaiting extends LayoutCommand
 
   /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
   final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
@@ -47,11 +87,31 @@ object LayoutCommand {
   /** Goes the same way, once for a reduction at most. Answered with the sizes of its survivors' strings. */
   final case class Measure(id: Long, atoms: Array[Int], columns: Array[Array[Int]]) extends LayoutCommand
 
+  /**
+   * Goes the same way. Answered with the survivors in each bucket of each key, and the bytes that adding them up has sent.
+   *
+   * @param trip counts these for the reduction, from 1
+   */
+  final case class CountKeys(id: Long, trip: Int, keys: Seq[CountedKey]) extends LayoutCommand
+
+  /** Goes to every member. Answered with the `CopyDegrees` of its shards. */
+  final case class Degrees(table: Int, copy: Int) extends LayoutCommand
+
   /** Answered with the blocks of one shard's survivors. */
   final case class Pack(survivors: SurvivorSet, shard: Int) extends LayoutCommand
 
+  /** Ends all the member's work, but keeps what a later generation can inherit. */
+  case object Halt extends LayoutCommand
+
   case object Close extends LayoutCommand
 }
+
+/**
+ * A key by whose buckets an atom's survivors are to be counted.
+ *
+ * @param columns the layout's, which the word is bound to
+ */
+final case class CountedKey(atom: Int, columns: Array[Int], word: Expression, buckets: Int)
 
 /**
  * One member's part in reading a table for a layout.
@@ -69,6 +129,7 @@ final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys
 final case class BuiltLayout(
     tables: Seq[LocalLayout.TableSummary],
     samples: Seq[Seq[Array[Byte]]],
+    digests: Seq[LocalLayout.ShardDigest],
     bytes: Long,
     heapBytes: Long,
     networkBytes: Long)
@@ -91,7 +152,7 @@ final case class SurvivorSet(
     columns: Array[Int],
     keys: KeySelection = KeySelection.ALL)
 
-/** Which executors hold the survivors. They have the shards in turn. */
-final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress]) {
-  def ownerOf(shard: Int): PeerAddress = members(shard % members.size)
+/** Which executors hold the survivors. */
+final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress], assignment: ShardAssignment) {
+  def ownerOf(shard: Int): PeerAddress = members(assignment.owner(shard))
 }

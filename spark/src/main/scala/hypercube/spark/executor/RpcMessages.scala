@@ -8,7 +8,7 @@ import scala.util.Using
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import org.apache.spark.{SparkEnv, TaskContext}
-import org.apache.spark.sql.hypercube.ShuffleServer
+import org.apache.spark.sql.hypercube.{FreeSpace, ShuffleServer}
 
 /** What a mapper wrote for some splits. Of each run of tiles, a cell takes all or nothing. */
 final case class MapOutput(
@@ -134,9 +134,15 @@ object ExecutorCommand {
   /** Answered with the executor's `PeerAddress`. */
   case object Listen extends ExecutorCommand
 
-  /** Answered with the executor's free scratch space. */
-  case object MeasureDisk extends ExecutorCommand
+  /** Answered with an [[ExecutorReading]]. */
+  case object Measure extends ExecutorCommand
+
+  /** These queries, and no others, get only so many of the executor's `cores` while others want them. */
+  final case class HoldToShares(coresByQuery: Map[String, Double], cores: Int) extends ExecutorCommand
 }
+
+/** @param cpuNanos all that the executor's process has used until its clock showed `nanoTime` */
+final case class ExecutorReading(freeSpace: FreeSpace, nanoTime: Long, cpuNanos: Long)
 
 /**
  * One executor's result of a pass over some splits.

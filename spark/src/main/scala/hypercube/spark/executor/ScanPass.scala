@@ -23,6 +23,9 @@ sealed trait ScanPass[R <: AnyRef] extends Serializable {
   /** About what one split's result takes on its way, however few its rows are. */
   def resultBytes: Long
 
+  /** What an executor sends for all the splits that it holds. */
+  def answer(scanTask: ScanTaskDescriptor, results: Iterable[AnyRef]): Option[R] = mergeAll(results)
+
   final def mergeAll(results: Iterable[AnyRef]): Option[R] = results.map(_.asInstanceOf[R]).reduceOption(merge)
 }
 
@@ -50,6 +53,18 @@ final case class StatisticsPass(requests: Seq[StatisticsRequest]) extends ScanPa
       open.foreach(_.close())
     }
     sketches.toMap
+  }
+
+  /** Only survivors are condensed. The plan for a table's own splits must not depend on who has read them. */
+  override def answer(scanTask: ScanTaskDescriptor, results: Iterable[AnyRef]): Option[Map[Int, AtomSketch]] = {
+    val merged = mergeAll(results)
+    for (sketches <- merged; (index, sketch) <- sketches) {
+      scanTask.sourceScans(scanTask.query.atom(requests(index).atom).source) match {
+        case SourceScan(_, InputCaching.ForJoin(_, Some(_)), _, shards) => sketch.condense(shards)
+        case _ =>
+      }
+    }
+    merged
   }
 
   override def merge(left: Map[Int, AtomSketch], right: Map[Int, AtomSketch]): Map[Int, AtomSketch] =

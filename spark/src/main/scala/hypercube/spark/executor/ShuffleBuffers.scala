@@ -18,7 +18,7 @@ private final class ShuffleBuffers(memory: MemoryBudget, cores: Int) {
   }
 }
 
-private object ShuffleBuffers {
-  private val LeastBytes = 1L << 20
+private[spark] object ShuffleBuffers {
+  val LeastBytes: Long = 1L << 20
   private val MostBytes = 24L << 20
 }

@@ -9,7 +9,7 @@ import hypercube.core.join.{AtomCursor, LocalJoin}
 import hypercube.core.query.JoinQuery
 import hypercube.core.shuffle.InMemoryCell
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{SelectionEvaluator, SessionSettings, SourceSelection}
+import hypercube.spark.codegen.{SessionSettings, SourceSelection}
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
@@ -33,6 +33,9 @@ final case class SingleCellJoin(
     val host = new LocalJoin.Host {
       override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
         OutputProjector.condition(tuples, condition, cursors, settings, this)
+      override def batchCondition(condition: Int, cursors: Array[AtomCursor]): LocalJoin.BatchTest =
+        new KernelCondition(tuples, condition, cursors, settings, this)
+
       override def yieldToOthers(): Unit = ()
       override def stopIfCancelled(): Unit = SparkSchedulerState.stopIfKilled(task)
     }

@@ -44,6 +44,9 @@ private final class SliceJoiner(
   override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
     OutputProjector.condition(descriptor.tuples, condition, cursors, descriptor.settings, this)
 
+  override def batchCondition(condition: Int, cursors: Array[AtomCursor]): LocalJoin.BatchTest =
+    new KernelCondition(descriptor.tuples, condition, cursors, descriptor.settings, this)
+
   override def yieldToOthers(): Unit = {
     runtime.yieldToPasses()
     pulse()

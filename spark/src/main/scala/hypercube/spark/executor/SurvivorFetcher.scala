@@ -9,9 +9,12 @@ import scala.util.{Failure, Try}
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import hypercube.core.vector.RowBatch
+import hypercube.spark.vector.Batches
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
+import org.apache.spark.sql.types.DataType
 
 /**
  * Brings a task one atom's survivors from some shards of a layout.
@@ -20,20 +23,55 @@ import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
  * the same survivors in the same shards, so what has already arrived is kept.
  *
  * @param handler the driver's number for the reduction
+ * @param planned the survivors as the query was planned by them. While they last, a member need not ask the driver
  */
-final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnCount: Int, task: TaskContext) {
+final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelection, task: TaskContext) {
   private val runtime = ExecutorRuntime.here
+
+  /** Once a member has failed or is slow to answer, only the driver knows whether the survivors still are where they were. */
+  private var hasDoubts = false
   private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
   private var remoteRows = 0L
   private var networkBytes = 0L
 
   /** A chunk at a time. A shard that is here is read as the chunks are wanted, and is never packed. */
   def chunks(shard: Int): Iterator[ColumnarRows] =
-    locate().flatMap(location => runtime.layouts.local(location.survivors, shard)).getOrElse {
-      fetch(Seq(shard))
-      reportRemote(areEstimated = false)
-      arrived(shard).iterator.map(block => read(Seq(block)))
-    }
+    locate().flatMap(location => runtime.layouts.local(location.survivors, shard)).getOrElse(fetched(shard))
+
+  /** A shard that is here is not copied at all: the batches refer to its packed columns. */
+  def batches(shard: Int, types: Seq[DataType]): Iterator[RowBatch] = {
+    val own = for {
+      set <- locate().map(_.survivors)
+      rows <- runtime.layouts.onHeap(set, shard)(_.survivingRows(set, shard))
+    } yield rows.batches(set.columns, (column, place) => Batches.source(column, types(place))).asScala
+    own.getOrElse(fetched(shard).flatMap(Batches.fromColumnar(_, types)))
+  }
+
+  def areHere(shards: Seq[Int]): Boolean =
+    locate().exists(location => shards.forall(shard => runtime.peers.isHere(location.ownerOf(shard))))
+
+  /**
+   * For a heavy key, which has a few rows in each of perhaps thousands of shards. A round trip for each would take seconds,
+   * so it asks for more shards at once as long as their rows take little memory.
+   */
+  def inWaves(shards: Seq[Int]): Iterator[ColumnarRows] =
+    Iterator
+      .unfold((shards, 1)) { case (left, width) =>
+        Option.when(left.nonEmpty) {
+          val blocks = take(left.take(width))
+          val isSmall = blocks.map(_.header.length.toLong).sum * SurvivorFetcher.WaveGrowth <= SurvivorFetcher.WaveBytes
+          blocks -> (left.drop(width), if (isSmall) width * SurvivorFetcher.WaveGrowth else width)
+        }
+      }
+      .flatMap(_.iterator.map(block => read(Seq(block))))
+
+  private def fetched(shard: Int): Iterator[ColumnarRows] = inWaves(Seq(shard))
+
+  private def take(shards: Seq[Int]): Seq[TileBlock] = {
+    fetch(shards)
+    reportRemote(areEstimated = false)
+    shards.flatMap(arrived.remove(_).get)
+  }
 
   /** All in one chunk. If they are rows of a cell, they are charged before they move. */
   def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
@@ -45,10 +83,12 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
     read(cell.fold(fetchAll())(_.keptOr(task)(fetchAll())))
   }
 
-  private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, Array.range(0, columnCount), 0)
+  private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, planned.columns.indices.toArray, 0)
 
   private def reportRemote(areEstimated: Boolean): Unit = if (networkBytes > 0) {
     runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(if (areEstimated) 0 else remoteRows, networkBytes))
+    remoteRows = 0
+    networkBytes = 0
   }
 
   @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
@@ -59,9 +99,11 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
   /** None while the survivors are being computed again. */
   private def locate(): Option[SurvivorLocation] = {
     SparkSchedulerState.stopIfKilled(task)
-    runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(atom)).map { location =>
-      location.copy(survivors = location.survivors.copy(keys = keys))
-    }
+    runtime.layouts
+      .locate(planned)
+      .filterNot(_ => hasDoubts)
+      .orElse(runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(planned.atom)))
+      .map(location => location.copy(survivors = location.survivors.copy(keys = keys)))
   }
 
   /** The task's own executor comes last, since its shards are packed on this thread. */
@@ -85,6 +127,7 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
   }
 
   private def reportUnreadable(location: SurvivorLocation, asked: PeerAddress, cause: Throwable): Unit = {
+    hasDoubts = true
     val member = Option(ExceptionUtils.throwableOfType(cause, classOf[SurvivorTransport.OwnerFailedException]))
       .fold(asked)(_.owner)
     val reason = s"Executor ${member.executor} gave no survivors: ${ExceptionUtils.getRootCauseMessage(cause)}"
@@ -97,6 +140,7 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
       location: SurvivorLocation): Option[Try[FetchedSurvivors]] =
     Try(reply.get(SurvivorFetcher.SilenceMillis, TimeUnit.MILLISECONDS)) match {
       case Failure(_: TimeoutException) =>
+        hasDoubts = true
         if (locate().exists(_.survivors.generation == location.survivors.generation)) await(reply, location) else None
       case Failure(failed: ExecutionException) => Some(Failure(failed.getCause))
       case outcome => Some(outcome)
@@ -106,6 +150,8 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
 private object SurvivorFetcher {
   private val PollMillis = 50L
   private val SilenceMillis = 400L
+  private val WaveGrowth = 4
+  private val WaveBytes = 16L << 20
 
   def blocksIn(bytes: Array[Byte]): Seq[TileBlock] = Seq.unfold(0) { offset =>
     Option

@@ -23,7 +23,7 @@ private final class SurvivorTransport(runtime: ExecutorRuntime) {
     val grid = peers.grid(members.size)
     val own = members.indexWhere(peers.isHere)
     val reader = if (own >= 0) own else Math.floorMod(runtime.files.here.executor.hashCode, members.size)
-    shards.groupBy(shard => members(grid.nextHop(reader, shard % members.size)))
+    shards.groupBy(shard => members(grid.nextHop(reader, location.assignment.owner(shard))))
   }
 
   def fetch(member: PeerAddress, location: SurvivorLocation, shards: Array[Int]): CompletableFuture[FetchedSurvivors] =
@@ -40,7 +40,7 @@ private final class SurvivorTransport(runtime: ExecutorRuntime) {
 
   /** Serves as a relay. */
   def gather(set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
-    fromOwners(SurvivorLocation(set, runtime.layouts.member(set.generation).addresses), shards)
+    fromOwners(runtime.layouts.member(set.generation).locate(set), shards)
       .thenApply(MessageSerializer.write(_))
 
   /** Serves as the shards' owner. */

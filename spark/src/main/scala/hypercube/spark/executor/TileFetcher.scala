@@ -38,6 +38,10 @@ private final class TileFetcher(
   /** Each executor begins with another mapper. */
   private val rotation = ThreadLocalRandom.current.nextInt(1 << 20)
 
+  /** A relay sends every byte a second time, which costs a large cell far more than a connection to each mapper does. */
+  private lazy val isWorthConnections =
+    buffer.manifest.bytes >= TileFetcher.DirectBytes * round.outputs.map(_.server).distinct.length
+
   def isCorrupt: Boolean = corrupt
 
   def await(task: TaskContext, remap: RemapCommand => Unit): Unit = while (!isComplete(task)) {
@@ -148,7 +152,7 @@ private final class TileFetcher(
       pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
       val (local, remote) = wanted.filter(_.pieces > 0).partition(_.output.server == round.server)
       for ((server, outputs) <- remote.groupBy(_.output.server)) {
-        val route = round.tileRoutes.get(server.executor)
+        val route = if (isWorthConnections) None else round.tileRoutes.get(server.executor)
         runtime.waitingThreads.execute(() => requestPaced(outputs, route))
       }
       request(piecesOf(segmentsOf(local)))((receive _).tupled)
@@ -262,6 +266,7 @@ private final class TileFetcher(
 
 private object TileFetcher {
   private val BatchOutputs = 128
+  private val DirectBytes = 4L << 20
   private val PollMillis = 50L
   private val SilenceMillis = 400L
 }

@@ -12,28 +12,63 @@ import org.apache.spark.sql.catalyst.rules.Rule
  * row to that group, which every aggregate function skips. The input is still read only once.
  */
 private object KeepGrandTotal extends Rule[LogicalPlan] {
+  private val NoRowsForPython: String =
+    "The total of a Python aggregate function over no rows cannot be computed. Test for an empty input first."
+
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.transformUpWithSubqueries {
-        case OverGroupingSets(sets) if sets.grandTotals.nonEmpty && canSkipRows(sets.aggregate) =>
-          withPlaceholders(sets)
+        case OverGroupingSets(sets) if sets.grandTotals.nonEmpty =>
+          if (canSkipRows(sets.aggregate)) withPlaceholders(sets)
+          else failingIfEmpty(sets.aggregate, keyValues(sets))
+        case total @ Aggregate(Seq(), _, _, _) if total.resolved && !canSkipRows(total) && !isCorrelated(total) =>
+          failingIfEmpty(total, read => Seq(read))
       }
 
   /** An aggregate function that is written in Python takes no FILTER. */
   private def canSkipRows(aggregate: Aggregate): Boolean =
     !aggregate.expressions.exists(_.exists(_.isInstanceOf[PythonUDAF]))
 
+  /** Spark turns such an aggregate into one with keys, and supplies the value for no rows itself. */
+  private def isCorrelated(total: Aggregate): Boolean = total.exists(_.expressions.exists(SubExprUtils.containsOuter))
+
+  /** Gives, for the columns that an aggregate reads, their values in each of its totals. */
+  private type Totals = Seq[Attribute] => Seq[Seq[Expression]]
+
+  private def keyValues(sets: GroupingSetsAggregate): Totals =
+    read => sets.grandTotals.map(total => read.map(sets.valueIn(total, _)))
+
   private def withPlaceholders(sets: GroupingSetsAggregate): LogicalPlan = {
-    val isInput = Alias(Literal.TrueLiteral, "is_input")()
-    val read = sets.copies.output.filter(sets.aggregate.references.contains).distinctBy(_.exprId)
-    val input = Project(read :+ isInput, sets.copies)
-    val totals = sets.grandTotals.map(total => read.map(sets.valueIn(total, _)) :+ Literal.FalseLiteral)
-    val rows = Union(input +: totals.map(placeholder(_, input.output)))
+    val rows = inputAndPlaceholders(sets.aggregate, keyValues(sets))
     val nulls = AttributeSet(rows.output.filter(_.nullable))
-    sets.aggregate.copy(child = rows).transformExpressionsUp {
+    over(rows, sets.aggregate).transformExpressionsUp { case call: AggregateExpression =>
+      onlyWhere(rows.output.last, call, nulls)
+    }
+  }
+
+  /** Spark cannot call a Python function on no rows. So a placeholder is dropped, or fails if it is all of its group. */
+  private def failingIfEmpty(aggregate: Aggregate, totals: Totals): LogicalPlan = {
+    val rows = inputAndPlaceholders(aggregate, totals)
+    val isInput = rows.output.last
+    val keys = over(rows, aggregate).groupingExpressions
+    val group = WindowSpecDefinition(keys, Nil, SpecifiedWindowFrame(RowFrame, UnboundedPreceding, UnboundedFollowing))
+    val hasInput = Alias(WindowExpression(Max(isInput).toAggregateExpression(), group), "has_input")()
+    val failure = RaiseError(Literal(NoRowsForPython)).copy(dataType = isInput.dataType)
+    over(Filter(If(hasInput.toAttribute, isInput, failure), Window(Seq(hasInput), keys, Nil, rows)), aggregate)
+  }
+
+  /** The last column is false in a placeholder. */
+  private def inputAndPlaceholders(aggregate: Aggregate, totals: Totals): LogicalPlan = {
+    val read = aggregate.child.output.filter(aggregate.references.contains).distinctBy(_.exprId)
+    val input = Project(read :+ Alias(Literal.TrueLiteral, "is_input")(), aggregate.child)
+    Union(input +: totals(read).map(total => placeholder(total :+ Literal.FalseLiteral, input.output)))
+  }
+
+  private def over(rows: LogicalPlan, aggregate: Aggregate): Aggregate = {
+    val nulls = AttributeSet(rows.output.filter(_.nullable))
+    aggregate.copy(child = rows).transformExpressionsUp {
       case column: Attribute if nulls.contains(column) => column.withNullability(true)
-      case call: AggregateExpression => onlyWhere(isInput.toAttribute, call, nulls)
     }
   }
 

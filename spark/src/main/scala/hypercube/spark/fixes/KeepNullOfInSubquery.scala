@@ -23,6 +23,7 @@ private object KeepNullOfInSubquery extends Rule[LogicalPlan] {
     else
       plan.transformUpWithPruning(_.containsPattern(IN_SUBQUERY)) {
         case filter: Filter => filter.mapExpressions(asCondition)
+        case write: RowLevelWrite => write.mapExpressions(asCondition)
         case join: Join => join.mapExpressions(asJoinCondition)
         case node: UnaryNode => node.mapExpressions(asValue)
       }
@@ -98,10 +99,13 @@ private object KeepNullOfInSubquery extends Rule[LogicalPlan] {
     val zero = Alias(Literal(0L), "zero")()
     val correlated = list.plan.output.filter(AttributeSet(list.joinCond).contains)
     val rows = Project(correlated ++ named :+ zero, list.plan)
+    // Spark prunes an EXISTS to the columns that its conditions have, and overlooks one that has another qualifier there.
+    val asInRows = AttributeMap(correlated.zip(correlated))
+    val conditions = list.joinCond.map(_.transform { case column: Attribute => asInRows.getOrElse(column, column) })
     val noneDiffers = comparisons(in, columns).map(isEqual => Or(isEqual, IsNull(isEqual)))
     def hasNull(values: Seq[Expression]) = values.map(IsNull).reduce(Or)
     def isAmong(candidates: LogicalPlan, keys: Expression*): Expression =
-      Exists(candidates, list.outerAttrs ++ in.values, joinCond = list.joinCond ++ keys ++ noneDiffers)
+      Exists(candidates, list.outerAttrs ++ in.values, joinCond = conditions ++ keys ++ noneDiffers)
 
     val key = If(hasNull(in.values), zero.child, new XxHash64(in.values))
     Seq(

@@ -28,13 +28,13 @@ private object MendScalarFunctions extends Rule[LogicalPlan] {
   }
 
   /** These go wrong however they are computed. A call that was a constant stays one. */
-  def withRightValue: PartialFunction[Expression, Expression] = ExactDecimals.mend.orElse {
+  def withRightValue: PartialFunction[Expression, Expression] = ExactDecimals.mend.orElse(CutCharacters.mend).orElse {
     // Arithmetic on these positions overflows near the ends of the range of an INT.
     case element: ElementAt if element.left.dataType.isInstanceOf[ArrayType] =>
       element.copy(right = negatable(element.right))
     case insert: ArrayInsert => insert.copy(posExpr = negatable(insert.posExpr))
     case slice: Slice => slice.copy(length = bounded(slice.length))
-    case overlay: Overlay => overlay.copy(pos = bounded(overlay.pos), len = bounded(overlay.len))
+    case overlay: Overlay => CutCharacters.mended(overlay.copy(pos = bounded(overlay.pos), len = bounded(overlay.len)))
 
     // Spark gives the nearest BIGINT for a number that is beyond them all, and 0 for NaN. A cast fails in ANSI mode.
     case Ceil(number) if number.dataType == DoubleType => Cast(invoke(classOf[Math], "ceil", number), LongType)

@@ -4,7 +4,7 @@ import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit, PhysicalPlans, SortBeforeRandomValues}
 import org.apache.spark.sql.SparkSessionExtensions
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -27,8 +27,12 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(_ => KeepGrandTotal)
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
+    extensions.injectPlanNormalizationRule(_ => KeepSubqueryAboveUnion)
+    extensions.injectPlanNormalizationRule(_ => HideSubqueryFromUnion)
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectOptimizerRule(_ => NullSafeJoinKeys)
+    extensions.injectOptimizerRule(_ => KeepSubqueryAboveUnion)
+    extensions.injectOptimizerRule(_ => HideSubqueryFromUnion)
     extensions.injectPreCBORule(_ => LiftInAboveAggregate)
     extensions.injectPreCBORule(_ => KeepNullOfInSubquery)
     extensions.injectPreCBORule(_ => KeepListingsApart)
@@ -39,6 +43,8 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
       new SortBeforeRandomValues(everywhere),
       new ChecksumUnrepeatableShuffles(everywhere))
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
+    extensions.injectColumnar(_ =>
+      new ColumnarRule { override def preColumnarTransitions: Rule[SparkPlan] = AggregateBeforePlaceholders })
     addFixesOfLaterReleases(extensions)
   }
 
@@ -63,5 +69,5 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
 
 private object SparkFixesExtension {
   def appliesTo(plan: LogicalPlan): Boolean =
-    HypercubeSettings.areFixesEnabled(SQLConf.get) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
+    HypercubeSettings.areFixesEnabled(SQLConf.get) && !plan.isStreaming
 }

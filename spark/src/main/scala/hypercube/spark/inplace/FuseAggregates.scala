@@ -3,7 +3,7 @@ package hypercube.spark.inplace
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.execution.aggregate.HashAggregateExec
+import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec, ObjectHashAggregateExec}
 
 /**
  * Spark aggregates in two steps, so that few rows cross the exchange between them. Where it has left that exchange out,
@@ -12,15 +12,16 @@ import org.apache.spark.sql.execution.aggregate.HashAggregateExec
  * @param appliesTo whether the plan's rows come from one of our operators
  */
 private[spark] final class FuseAggregates(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
-  override def apply(plan: SparkPlan): SparkPlan = plan.transformUp { case second: HashAggregateExec =>
+  override def apply(plan: SparkPlan): SparkPlan = plan.transformUp { case second: BaseAggregateExec =>
     second.child match {
-      case first: HashAggregateExec if merges(second, first) && appliesTo(first) => fused(second, first)
+      case first: BaseAggregateExec if first.getClass == second.getClass && merges(second, first) && appliesTo(first) =>
+        fused(second, first)
       case _ => second
     }
   }
 
   /** Whether the first gives nothing but its keys and buffers, and the second merges just those. */
-  private def merges(second: HashAggregateExec, first: HashAggregateExec): Boolean = {
+  private def merges(second: BaseAggregateExec, first: BaseAggregateExec): Boolean = {
     val keys = first.groupingExpressions.map(_.toAttribute)
     val buffers = first.aggregateExpressions.flatMap(_.aggregateFunction.inputAggBufferAttributes)
     first.requiredChildDistributionExpressions.isEmpty && first.resultExpressions == keys ++ buffers &&
@@ -30,16 +31,19 @@ private[spark] final class FuseAggregates(appliesTo: SparkPlan => Boolean) exten
     Seq(Final, PartialMerge).exists(mode => second.aggregateExpressions.forall(_.mode == mode))
   }
 
-  private def fused(second: HashAggregateExec, first: HashAggregateExec): HashAggregateExec = {
+  private def fused(second: BaseAggregateExec, first: BaseAggregateExec): SparkPlan = {
     val ends = second.aggregateExpressions.exists(_.mode == Final)
     val calls = first.aggregateExpressions.map { call =>
       if (ends) call.copy(mode = if (call.mode == Partial) Complete else Final) else call
     }
-    first.copy(
-      requiredChildDistributionExpressions = second.requiredChildDistributionExpressions,
-      aggregateExpressions = calls,
-      aggregateAttributes = second.aggregateAttributes,
-      resultExpressions = second.resultExpressions
-    )
+    val (spread, results, columns) =
+      (second.requiredChildDistributionExpressions, second.aggregateAttributes, second.resultExpressions)
+    first match {
+      case hashed: HashAggregateExec =>
+        hashed.copy(spread, aggregateExpressions = calls, aggregateAttributes = results, resultExpressions = columns)
+      case hashed: ObjectHashAggregateExec =>
+        hashed.copy(spread, aggregateExpressions = calls, aggregateAttributes = results, resultExpressions = columns)
+      case _ => second
+    }
   }
 }

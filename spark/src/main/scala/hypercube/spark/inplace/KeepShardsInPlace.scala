@@ -1,9 +1,10 @@
 package hypercube.spark.inplace
 
 import org.apache.spark.sql.catalyst.expressions.Expression
-import org.apache.spark.sql.catalyst.plans.physical.{BroadcastDistribution, ClusteredDistribution, SinglePartition}
+import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 
 /**
  * Carries a [[ShardPartitioning]] through the operators that keep it and do not say so. It runs before Spark places its
@@ -31,11 +32,18 @@ private[spark] final class KeepShardsInPlace(appliesTo: SparkPlan => Boolean) ex
    * Whether the rows will come as the plan now says: no shuffle will be put between them and their scans. Until then, a join
    * may throw if it is asked for its partitioning.
    */
-  private def isSettled(plan: SparkPlan): Boolean = {
-    val required = plan.requiredChildDistribution
-    required.count(_.isInstanceOf[ClusteredDistribution]) <= 1 && plan.children.zip(required).forall {
-      case (_, _: BroadcastDistribution) => true
-      case (child, wanted) => isSettled(child) && child.outputPartitioning.satisfies(wanted)
-    }
+  private def isSettled(plan: SparkPlan): Boolean = plan match {
+    // Adaptive execution may yet read it in other partitions.
+    case stage: ShuffleQueryStageExec => stage.outputPartitioning == SinglePartition
+    case _ =>
+      val inputs = plan.children.zip(plan.requiredChildDistribution).filterNot(_._2.isInstanceOf[BroadcastDistribution])
+      inputs.forall { case (child, wanted) => isSettled(child) && child.outputPartitioning.satisfies(wanted) } &&
+      lieAlike(inputs.collect { case (child, wanted: ClusteredDistribution) => child.outputPartitioning -> wanted })
+  }
+
+  private def lieAlike(inputs: Seq[(Partitioning, ClusteredDistribution)]): Boolean = inputs.size <= 1 || {
+    val specs = inputs.map { case (partitioning, wanted) => partitioning.createShuffleSpec(wanted) }
+    inputs.forall(input => ShardPartitioning.in(input._1).nonEmpty) &&
+    specs.forall(spec => spec.canCreatePartitioning && specs.forall(spec.isCompatibleWith))
   }
 }

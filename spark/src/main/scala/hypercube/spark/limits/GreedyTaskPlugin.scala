@@ -7,7 +7,7 @@ import scala.collection.mutable
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.ErrorCode
 import org.apache.commons.lang3.concurrent.BasicThreadFactory
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{ExceptionFailure, SparkContext, TaskContext, TaskFailedReason}
@@ -140,7 +140,7 @@ private final class OutOfMemoryListener(context: SparkContext) extends SparkList
       for ((id, job) <- jobs if job.stages(end.stageId) && !job.struck.add(end.stageId -> end.taskInfo.partitionId)) {
         context.cancelJob(
           id,
-          s"[${JoinException.Code.OUT_OF_MEMORY}] A task has twice run out of an executor's heap. " +
+          s"[${ErrorCode.OUT_OF_MEMORY}] A task has twice run out of an executor's heap. " +
             "Look for a very large value or group, such as one of collect_list."
         )
       }

@@ -1,6 +1,6 @@
 package hypercube.spark.limits
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.CodedException
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Expression, UnaryExpression}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, CodeGenerator, ExprCode}
@@ -19,7 +19,7 @@ final case class TryUnlessRefused(child: Expression) extends UnaryExpression {
 
   override def eval(input: InternalRow): Any =
     try child.eval(input)
-    catch { case error: Exception if !error.isInstanceOf[JoinException] => null }
+    catch { case error: Exception if !error.isInstanceOf[CodedException] => null }
 
   override protected def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = {
     val computed = child.genCode(context)
@@ -32,7 +32,7 @@ final case class TryUnlessRefused(child: Expression) extends UnaryExpression {
         ${result.isNull} = ${computed.isNull};
         ${result.value} = ${computed.value};
       } catch (Exception $error) {
-        if ($error instanceof ${classOf[JoinException].getName}) throw (RuntimeException) $error;
+        if ($error instanceof ${classOf[CodedException].getName}) throw (RuntimeException) $error;
       }""")
   }
 

@@ -3,7 +3,7 @@ package hypercube.spark.limits
 import java.util.WeakHashMap
 import java.util.concurrent.{Semaphore, TimeUnit}
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
 
@@ -56,16 +56,16 @@ private object ValueBudget {
   private def chargePlanning(query: AnyRef, bytes: Double): Unit = {
     val total = plannedBytes.synchronized(plannedBytes.merge(query, bytes, _ + _))
     if (total > HeapBytes / 8) {
-      throw new JoinException(
-        JoinException.Code.OUT_OF_MEMORY,
+      throw new CodedException(
+        ErrorCode.OUT_OF_MEMORY,
         f"The values that the query computes from constants take more than ${HeapBytes / 8}%,d bytes. " +
           "Make them smaller, or compute them from a table or from range()."
       )
     }
   }
 
-  private def refuse(function: String, bytes: Double, limit: Long): Nothing = throw new JoinException(
-    JoinException.Code.OUT_OF_MEMORY,
+  private def refuse(function: String, bytes: Double, limit: Long): Nothing = throw new CodedException(
+    ErrorCode.OUT_OF_MEMORY,
     f"One result of $function would take up to $bytes%,.0f bytes, and the limit here is $limit%,d. " +
       "Make it smaller, or spread it over many rows, as range() does."
   )

@@ -2,6 +2,7 @@ package hypercube.spark.limits
 
 import scala.collection.mutable
 
+import hypercube.spark.recognise.PlanOptimizerBarriers
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry
 import org.apache.spark.sql.catalyst.expressions._
@@ -21,8 +22,12 @@ import org.apache.spark.sql.catalyst.rules.Rule
 class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     ValueLimitsExtension.boundFunctions
+    extensions.injectPostHocResolutionRule(session => new LimitPlanSize(() => session.sessionState.conf))
     extensions.injectPlanNormalizationRule(_ => MeasureLocalValues)
     extensions.injectPlanNormalizationRule(_ => LeaveLargeConstantsToTasks)
+    extensions.injectPlanNormalizationRule(_ => KeepFilterAboveDoubling)
+    extensions.injectPlannerStrategy(_ => LimitFileScans)
+    extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
   }
 }
 

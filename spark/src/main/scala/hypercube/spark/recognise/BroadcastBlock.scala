@@ -2,6 +2,7 @@ package hypercube.spark.recognise
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
  * A block of inner joins whose largest input stays where it is, while the others are copied to every executor. It is a
@@ -19,12 +20,19 @@ final class BroadcastBlock(
     val streamedRows: Long,
     val copied: Seq[LogicalPlan],
     val round: Int,
-    grid: => CubeJoin) {
+    grid: => CubeJoin)
+    extends ReplaceableBlock {
 
   /** The same block on a grid, from which it can be planned anew. */
   lazy val onAGrid: CubeJoin = grid
 
   override def toString: String = names.mkString("[", ", ", "]")
+}
+
+object BroadcastBlock {
+
+  /** On a block's form on a grid: the place among its inputs of the one that could stay. */
+  val CouldStay: TreeNodeTag[Int] = TreeNodeTag("hypercube.couldStay")
 }
 
 /** Marks the output of a [[BroadcastBlock]]. Its joins stay in the plan, so Spark still prunes partitions by them. */

@@ -1,5 +1,7 @@
 package hypercube.spark.recognise
 
+import scala.util.chaining._
+
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, First, Last, Max, Min}
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftExistence, LeftOuter}
@@ -37,7 +39,7 @@ private[spark] final class BroadcastPlanner(
         streamedRows,
         steps.map(_.input),
         1 + joins.inputs.map(FlattenedJoins.rounds).max,
-        grid
+        grid.tap(_.setTagValue(BroadcastBlock.CouldStay, joins.inputs.indexWhere(_ eq streamed)))
       )
       val joined = steps.zipWithIndex.foldLeft(streamed) { case (rows, (step, index)) =>
         Join(rows, BroadcastInput(step.input)(block, index), Inner, step.conditions.reduceOption(And), CopyRight)

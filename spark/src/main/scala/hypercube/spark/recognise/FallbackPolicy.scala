@@ -20,6 +20,9 @@ object FallbackPolicy {
 
   private val NamesItsFile = TreeNodeTag[Unit]("hypercube.namesItsFile")
 
+  private val StopsEarly = TreeNodeTag[Unit]("hypercube.stopsEarly")
+  private val Cheaper = TreeNodeTag[String]("hypercube.cheaperInSpark")
+
   /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
   def leavingLastJoin(plan: LogicalPlan): LogicalPlan = plan match {
     case join: Join => join.copy(hint = FailedEarly)
@@ -39,6 +42,10 @@ object FallbackPolicy {
     reader <- plan.collect { case node => node } if reader.expressions.exists(_.exists(asksForItsFile))
     join <- reader.collect { case join: Join if ofJoin(join).isEmpty => join }
   } join.setTagValue(NamesItsFile, ())
+
+  private[recognise] def leaveAsCheaper(join: Join, why: String): Unit = join.setTagValue(Cheaper, why)
+
+  private[recognise] def leaveUnderALimit(join: LogicalPlan): Unit = join.setTagValue(StopsEarly, ())
 
   /** Why a join that Spark is about to plan is not in a round. The joins below it may have become blocks. */
   def reason(join: Join): String = ofJoin(join).getOrElse {
@@ -61,6 +68,9 @@ object FallbackPolicy {
       "a step above it is read twice and goes by the order of the rows, and computing that once might raise an error"
     case _ if join.getTagValue(NamesItsFile).nonEmpty =>
       "the query asks which file a row came from, and a cell does not know"
+    case _ if join.getTagValue(StopsEarly).nonEmpty =>
+      "a LIMIT may need only its first rows, and a round would wait for all those of the joins before it"
+    case _ if join.getTagValue(Cheaper).nonEmpty => join.getTagValue(Cheaper).get
     case JoinHint(left, right) if (left ++ right).exists(_.strategy.nonEmpty) => "a hint asks for one of Spark's joins"
     case _ if join.isStreaming => "it joins a stream"
   }

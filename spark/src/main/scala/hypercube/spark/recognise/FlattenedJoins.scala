@@ -1,5 +1,6 @@
 package hypercube.spark.recognise
 
+import hypercube.spark.codegen.MayRepeat
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -20,6 +21,15 @@ final case class FlattenedJoins(
     afterwards: Seq[Expression],
     aliases: Map[ExprId, Expression],
     alternatives: Seq[Seq[Expression]] = Nil) {
+
+  /** The keys and the filters, which a block evaluates on an input's rows before it joins them. */
+  def earlyConditions: Seq[Expression] = {
+    def readsOneInput(value: Expression) = inputs.exists(input => value.references.subsetOf(input.outputSet))
+    conditions.filter {
+      case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+      case other => readsOneInput(other)
+    }
+  }
 
   def expand(expression: Expression): Expression = FlattenedJoins.substitute(expression, aliases)
 
@@ -124,21 +134,34 @@ object FlattenedJoins extends PredicateHelper {
   /**
    * Ends a block at a side of a join whose key reads several of that side's inputs, as `coalesce(t.payee, a.holder)` does.
    * No cell can be found for such a key until those inputs are joined, and without it the join is a product. A join
-   * that has an ordinary key too stays in the block, where the equality is tested as a condition.
+   * that has an ordinary key too stays in the block, where the equality is tested as a condition, unless that key has
+   * so few values that nearly every pair would be tested.
+   *
+   * @param haveFewValues tells that of some expressions over an input, if it can be told
    */
-  def withBlocksEndedAtKeys(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+  def withBlocksEndedAtKeys(
+      plan: LogicalPlan,
+      haveFewValues: (LogicalPlan, Seq[Expression]) => Option[Boolean]): LogicalPlan = plan.transformUp {
     case join @ Join(_, _, _, Some(condition), _) if startAt(join) && join.children.exists(startAt) =>
       lazy val sides = join.children.map(of)
       def inputsRead(value: Expression) =
         sides.map(side =>
           side.inputs.indices.filter(at => side.expand(value).references.exists(side.inputs(at).outputSet.contains)))
-      val keys = conjuncts(condition).collect {
-        case Equality(x, y) if Set(x, y).map(sideOf(join, _)) == Set(0, 1) =>
-          inputsRead(x).lazyZip(inputsRead(y)).map(_ ++ _)
+      val equal = conjuncts(condition).collect {
+        case Equality(x, y) if Set(x, y).map(sideOf(join, _)) == Set(0, 1) => Seq(x, y).sortBy(sideOf(join, _))
       }
-      val hasAnOrdinaryKey = keys.exists(_.forall(_.size == 1))
+      val keys = equal.map(_.zipWithIndex.map { case (value, at) => inputsRead(value)(at) })
+      val ordinary = equal.zip(keys).filter(_._2.forall(_.size == 1))
+      lazy val isWeak = {
+        val parts =
+          for ((values, read) <- ordinary; at <- 0 to 1) yield (at, read(at).head) -> sides(at).expand(values(at))
+        val verdicts = parts.groupMap(_._1)(_._2).flatMap { case ((at, input), values) =>
+          haveFewValues(sides(at).inputs(input), values)
+        }
+        verdicts.nonEmpty && verdicts.forall(identity)
+      }
       join.withNewChildren(join.children.zipWithIndex.map { case (side, at) =>
-        if (!hasAnOrdinaryKey && keys.exists(_(at).size > 1)) OptimizerBarrier(side) else side
+        if (keys.exists(_(at).size > 1) && (ordinary.isEmpty || isWeak)) OptimizerBarrier(side) else side
       })
   }
 
@@ -189,7 +212,7 @@ object FlattenedJoins extends PredicateHelper {
   private[recognise] def mayRaise(operator: Expression): Boolean = operator match {
     case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
     case _: BoundReference | _: Alias | _: In | _: InSet | _: StringPredicate | _: GetDateField => false
-    case _: Coalesce | _: Least | _: Greatest => false
+    case _: Coalesce | _: Least | _: Greatest | _: MayRepeat | _: CollationAwareXxHash64 => false
     case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.child.dataType == DateType
     case _ => true
   }

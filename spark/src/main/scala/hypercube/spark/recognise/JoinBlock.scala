@@ -6,5 +6,12 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 trait JoinBlock extends LogicalPlan {
 
   /** Stays the same object however the plan around it is rewritten. */
-  def block: AnyRef
+  def block: ReplaceableBlock
+}
+
+/** A block of a query that may yet be reduced, whereupon other blocks run in its place. */
+trait ReplaceableBlock {
+
+  /** None if the block runs itself. Empty while that has not been decided. */
+  @volatile private[spark] var replacements: Option[Seq[JoinBlock]] = None
 }

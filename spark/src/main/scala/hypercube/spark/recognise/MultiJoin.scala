@@ -28,7 +28,8 @@ final case class TupleExpressions(fields: Seq[AtomColumn], conditions: Seq[Expre
  */
 class MultiJoin(val query: JoinQuery, val sources: Seq[JoinSource], val tuples: TupleExpressions, val round: Int)(
     private[spark] val joins: FlattenedJoins,
-    private[spark] val output: Seq[Attribute]) {
+    private[spark] val output: Seq[Attribute])
+    extends ReplaceableBlock {
   def sharesSources: Boolean = sources.size < query.size
 
   override def toString: String = query.atoms.stream.map(_.name).toList.toString

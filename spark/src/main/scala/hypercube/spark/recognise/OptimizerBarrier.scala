@@ -1,6 +1,6 @@
 package hypercube.spark.recognise
 
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExpressionSet, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryNode}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 
@@ -10,6 +10,10 @@ import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
  */
 final case class OptimizerBarrier(child: LogicalPlan) extends UnaryNode {
   override def output: Seq[Attribute] = child.output
+
+  /** A union above it would fail on a constraint that has a correlated subquery. */
+  override protected lazy val validConstraints: ExpressionSet =
+    child.constraints.filterNot(SubqueryExpression.hasCorrelatedSubquery)
 
   override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = copy(child = other)
 }

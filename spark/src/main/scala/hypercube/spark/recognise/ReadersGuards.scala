@@ -2,6 +2,7 @@ package hypercube.spark.recognise
 
 import scala.collection.mutable
 
+import hypercube.spark.codegen.{ExactSubstring, WordTypes}
 import hypercube.spark.driver.HypercubeSettings
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -28,9 +29,24 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
   private val keys = AttributeSet(step match {
     case aggregate: Aggregate => aggregate.aggregateExpressions.filter(aggregatesIn(_).isEmpty).map(_.toAttribute)
     case window: Window => window.partitionSpec.collect { case column: Attribute => column }
+    case project: Project => project.output
     case distinct: Deduplicate => distinct.keys
     case _ => Nil
   })
+
+  private val known = mutable.Map.empty[AttributeSet, Set[Expression]]
+
+  /** False if nothing may fail in the step, nor in anything that could become a reader's filter. */
+  def mayBeNeededIn(query: LogicalPlan): Boolean = {
+    val all = AttributeSet(columns)
+    failingBefore(all).nonEmpty || failingAfter(all).nonEmpty || query
+      .collectWithSubqueries {
+        case aggregate: Aggregate =>
+          aggregate.groupingExpressions ++ aggregate.aggregateExpressions.filter(aggregatesIn(_).isEmpty)
+        case other => other.expressions
+      }
+      .exists(_.exists(canFail))
+  }
 
   /**
    * @param readers as [[readersIn]] gives them
@@ -46,8 +62,8 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
     // A filter on a group's values comes after its aggregates, but before what is computed from them.
     def met(reader: Reader) =
       if (picksGroups(reader)) Set.empty[Expression]
-      else failingWithin(reader.columns) ++ failingAfter(reader.columns).filter(_ => own(reader).isEmpty)
-    def failing(reader: Reader) = failingWithin(reader.columns) ++ failingAfter(reader.columns)
+      else failingBefore(reader.columns) ++ failingAfter(reader.columns).filter(_ => own(reader).isEmpty)
+    def failing(reader: Reader) = failingBefore(reader.columns) ++ failingAfter(reader.columns)
     val stored = readers.flatMap(failing).toSet
     def differOnlyInOneKey = AttributeSet(readers.flatMap(own)).size <= 1 && readers.forall { reader =>
       !reader.isSemiJoined && own(reader).forall(filter => enters(filter) && isOnKeys(filter)) &&
@@ -81,7 +97,8 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
   }
 
   /** What may fail on the way to these columns, up to their aggregate functions. */
-  private def failingWithin(read: AttributeSet): Set[Expression] =
+  private def failingBefore(read: AttributeSet): Set[Expression] = known.getOrElseUpdate(
+    read,
     NeededColumns
       .of(Project(columns.filter(read.contains), step))
       .flatMap {
@@ -95,6 +112,7 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
       }
       .filter(canFail)
       .toSet
+  )
 
   /** What may fail between the aggregate functions and these columns. */
   private def failingAfter(read: AttributeSet): Set[Expression] = step match {
@@ -117,24 +135,35 @@ private[spark] object ReadersGuards {
     override def computeStats(): Statistics = Statistics(sizeInBytes = Long.MaxValue)
   }
 
-  /** For each column that every reader restricts, a filter that passes the values that any of them wants. */
+  /**
+   * For each column that every reader restricts, a filter that passes the values that any of them wants. Then the filters
+   * on several columns that every reader has.
+   */
   def entering(filtersByReader: Seq[Seq[Expression]]): Seq[Expression] = {
     val usable = filtersByReader.map(_.filter(mayEnter))
+    val common = filtersByReader.take(1).flatten.filter { filter =>
+      filter.references.size > 1 && isSafeAnywhere(filter) && filtersByReader.forall(
+        _.exists(PlanEquivalence.holds(filter, _)))
+    }
     usable.flatten.flatMap(_.references).distinctBy(_.exprId).flatMap { column =>
       val wanted = usable.map(_.filter(_.references.contains(column)).reduceOption(And))
       Option.when(wanted.forall(_.nonEmpty))(wanted.flatten.distinct.reduce(Or))
-    }
+    } ++ common
   }
 
   private def mayEnter(filter: Expression): Boolean =
-    filter.references.size == 1 && FlattenedJoins.isPlain(filter) && !canFail(filter)
+    filter.references.size == 1 && isSafeAnywhere(filter)
+
+  private def isSafeAnywhere(filter: Expression): Boolean = FlattenedJoins.isPlain(filter) && !canFail(filter)
 
   private def aggregatesIn(column: Expression): Seq[Expression] =
     column.collect { case function: AggregateExpression => function }
 
   /** Whatever is not listed is taken to fail. A time is taken to be far from the ends of its range of 600,000 years. */
-  private def canFail(expression: Expression): Boolean = expression match {
+  def canFail(expression: Expression): Boolean = expression match {
     case _ if expression.foldable => false
+    // Only a RANGE adds its offsets to a value.
+    case frame: SpecifiedWindowFrame if frame.frameType == RowFrame || frame.valueBoundary.isEmpty => false
     case written: RuntimeReplaceable => canFail(written.replacement)
     case subquery: SubqueryExpression => subquery.plan.exists(_.expressions.exists(canFail))
     case _ => FlattenedJoins.mayRaise(expression) && !isHarmless(expression) || expression.children.exists(canFail)
@@ -146,14 +175,21 @@ private[spark] object ReadersGuards {
     case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: WindowFunction => true
     case _: Count | _: Min | _: Max | _: First | _: Last | _: MaxMinBy | _: Collect[_] | _: CentralMomentAgg => true
     case _: TimestampAddInterval | _: DateAdd | _: DateSub | _: DateDiff | _: TruncInstant | _: GetTimeField => true
-    case _: Upper | _: Lower | _: Concat | _: Substring | _: UnaryMathExpression if operator.dataType != LongType =>
+    case _: Upper | _: Lower | _: Concat | _: Substring | _: ExactSubstring | _: UnaryMathExpression
+        if operator.dataType != LongType =>
       true
+    case _: TimestampDiff | _: SubtractTimestamps | _: UnixSeconds | _: UnixMillis | _: UnixMicros | _: UnixDate => true
+    case _: String2TrimExpression | _: Length | _: ConcatWs | _: Covariance => true
+    case seconds: UnixTime => WordTypes.areTimes(seconds.left.dataType)
+    case Like(_, StringLiteral(pattern), escape) => !pattern.contains(escape)
+    case share: Percentile => share.frequencyExpression == Literal(1L) && share.child.dataType.isInstanceOf[NumericType]
     case sum: Sum => hasRoom(sum.dataType) || sum.child.dataType == IntegerType
     case _: Average | _: Add | _: Subtract | _: Multiply | _: UnaryMinus | _: Abs | _: Round =>
       hasRoom(operator.dataType)
     case division: DivModLike =>
       division.right.foldable && (hasRoom(division.dataType) || division.isInstanceOf[Remainder])
     case Cast(value, DoubleType, _, _) => value.dataType.isInstanceOf[NumericType]
+    case Cast(value, LongType, _, _) => value.dataType == TimestampType
     case Cast(value, to, _, _) =>
       Seq(value.dataType, to).forall(Set[DataType](DateType, TimestampType, TimestampNTZType))
     case _ => false

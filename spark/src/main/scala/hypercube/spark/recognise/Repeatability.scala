@@ -42,10 +42,12 @@ object Repeatability {
   /** The same for one value. */
   def mayVary(value: Expression): Boolean = !value.deterministic || !ignoresOrder(value) || value.exists(isFloatingSum)
 
-  /** The names of the aggregate and window functions that make an operator vary. */
-  def varyingFunctions(node: LogicalPlan): Seq[String] = node.expressions.flatMap(_.collect {
-    case window: WindowExpression if !ignoresOrder(window) => window.windowFunction.prettyName
-    case function: AggregateFunction if !ignoresOrder(function) || isFloatingSum(function) => function.prettyName
+  /** The aggregate and window functions that make an operator vary, each under its name. */
+  def varyingFunctions(node: LogicalPlan): Seq[(String, Expression)] = node.expressions.flatMap(_.collect {
+    case window: WindowExpression if !ignoresOrder(window) =>
+      (window.windowFunction.prettyName +: window.windowSpec.orderSpec.take(1).map(_.direction.sql))
+        .mkString(" ") -> window
+    case call: AggregateFunction if !ignoresOrder(call) || isFloatingSum(call) => call.prettyName -> call
   })
 
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */
@@ -97,6 +99,7 @@ object Repeatability {
   def ignoresOrder(expression: Expression): Boolean = !expression.exists {
     case WindowExpression(function, window) => !function.isInstanceOf[RankLike] && splitsTies(window.frameSpecification)
     case _: RankLike | _: Count | _: CountIf | _: BoolAnd | _: BoolOr | _: BitAggregate => false
+    case _: Percentile | _: Median | _: PercentileCont => false
     case extreme @ (_: Min | _: Max) => !hasOneSpelling(extreme)
     case other => other.isInstanceOf[AggregateFunction] && !addsUp(other)
   }

@@ -57,7 +57,7 @@ private[spark] object RowBound {
   }
 
   /** Under its own tests, Spark refuses the statistics of a relation whose scan it has yet to fix. */
-  private def statistics(leaf: LeafNode): Option[Statistics] = Option.unless(
+  private[recognise] def statistics(leaf: LeafNode): Option[Statistics] = Option.unless(
     leaf.isInstanceOf[DataSourceV2Relation] && (sys.props.contains("spark.testing") || sys.env.contains(
       "SPARK_TESTING")))(leaf.stats)
 }

@@ -1,7 +1,8 @@
 package hypercube.spark.recognise
 
 import hypercube.core.tile.RangeFilter
-import hypercube.spark.codegen.{AtomFilters, WordTypes}
+import hypercube.spark.codegen.{AtomFilters, MayRepeat, WordTypes}
+import hypercube.spark.codegen.ExactSubstring
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.InvokeLike
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation
@@ -58,7 +59,10 @@ object TableRead {
     case rounding: RoundBase =>
       !PartialFunction.cond(rounding.right) { case IntegerLiteral(scale) => scale.toLong.abs <= DecimalType.MAX_SCALE }
     case _: LeafExpression | _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: Cast => false
-    case _: ConditionalExpression | _: StringPredicate | _: Substring | _: Upper | _: Lower | _: Length => false
+    case _: ConditionalExpression | _: StringPredicate | _: Substring | _: ExactSubstring | _: Upper | _: Lower |
+        _: Length =>
+      false
+    case hash: CollationAwareXxHash64 => !hash.children.forall(part => MayRepeat.canHash(part.dataType))
     case other =>
       !(other +: other.children).map(_.dataType).forall(kind => WordTypes.hold(kind) || kind.isInstanceOf[DecimalType])
   }

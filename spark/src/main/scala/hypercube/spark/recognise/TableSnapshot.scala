@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, Data
  *
  * Rows that a query computes and stores are such a table too, for that query. Their number is a guess until then.
  *
- * @param columns the table's own, without any metadata columns
+ * @param columns the table's own, and last its [[RowOrigins]] if it has them
  * @param relation none for computed rows
  */
 final case class TableSnapshot(id: String, rows: Long)(
@@ -31,12 +31,13 @@ object TableSnapshot {
     case scan: DataSourceV2ScanRelation => of(scan.relation)
     case relation: DataSourceV2Relation =>
       val properties = relation.table.properties
+      lazy val origins = RowOrigins.exposedBy(relation)
       for {
         id <- Option(properties.get("hypercube.snapshot"))
         rows <- Option(properties.get("hypercube.rows"))
         columns = relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
         if columns.size == relation.table.columns.length
-      } yield TableSnapshot(id, rows.toLong)(columns, Some(relation))
+      } yield TableSnapshot(id, rows.toLong)(columns ++ origins.map(_._2), Some(origins.fold(relation)(_._1)))
     case _ => None
   }
 }

@@ -53,7 +53,7 @@ final case class ValueBound(low: Expression, high: Expression, factor: Double, o
   private def line: InequalityBound = between(null, null)
 }
 
-private[recognise] object ValueBound {
+private[spark] object ValueBound {
   private val Rounding = 1e-15
 
   /** More than either side of a sound bound can be, when multiplied by its factor. */

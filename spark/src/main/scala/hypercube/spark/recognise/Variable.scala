@@ -5,17 +5,17 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types.LongType
 
 /** An expression over the columns of one atom. */
-private final case class KeyOperand(atom: Int, value: Expression) {
+private[spark] final case class KeyOperand(atom: Int, value: Expression) {
   def isSame(other: KeyOperand): Boolean = atom == other.atom && PlanEquivalence.holds(value, other.value)
 }
 
 /** A condition that equates operands of two atoms. */
-private final case class JoinEquality(condition: Expression, left: KeyOperand, right: KeyOperand) {
+private[spark] final case class JoinEquality(condition: Expression, left: KeyOperand, right: KeyOperand) {
   def operands: Seq[KeyOperand] = Seq(left, right)
   def rejectsNulls: Boolean = condition.isInstanceOf[EqualTo]
 }
 
-private object JoinEquality {
+private[spark] object JoinEquality {
   def of(condition: Expression, atomsOf: Expression => Set[Int]): Option[JoinEquality] = condition match {
     case Equality(left, right)
         if atomsOf(left).size == 1 && atomsOf(right).size == 1 && atomsOf(left) != atomsOf(right) =>

@@ -12,7 +12,7 @@ import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.python.{FlatMapCoGroupsInBatchExec, FlatMapGroupsInBatchExec}
-import org.apache.spark.sql.hypercube.ChecksummedShuffleExec
+import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, WordExchangeExec}
 import org.apache.spark.sql.types.DoubleType
 
 /**
@@ -29,6 +29,7 @@ import org.apache.spark.sql.types.DoubleType
 private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case checked: ChecksummedShuffleExec => checked
+    case words: WordExchangeExec if words.isChecked => words
     case exchange: ShuffleExchangeExec if mayMixAttempts(exchange) && appliesTo(exchange) =>
       ChecksummedShuffleExec.of(exchange)
   }
@@ -59,6 +60,7 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
   /** The driver keeps a broadcast, so what lies below one is never computed again. */
   private def mayDiffer(rows: SparkPlan): Boolean = rows match {
     case _: GlobalLimitExec | _: LocalLimitExec | _: ChecksummedShuffleExec => true
+    case words: WordExchangeExec if words.isChecked => true
     case _: MapGroupsExec | _: CoGroupExec | _: FlatMapGroupsInBatchExec | _: FlatMapCoGroupsInBatchExec => true
     case groups: BaseAggregateExec if choosesASpelling(groups) => true
     case _: BroadcastExchangeLike => false

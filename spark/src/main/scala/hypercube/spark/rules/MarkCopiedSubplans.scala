@@ -3,7 +3,7 @@ package hypercube.spark.rules
 import hypercube.spark.recognise.Repeatability.{isChoice, makesAChoice}
 import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, SubplanCopy}
 import org.apache.spark.sql.catalyst.optimizer.{RemoveNoopOperators, RemoveRedundantAliases}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -11,6 +11,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
 /**
  * In a query that has a block, marks the copies that Spark's optimiser makes of an arbitrary choice, such as a LIMIT
  * through ties. To decorrelate a subquery, for one, Spark joins it with a second copy of the outer rows.
+ * In a batch it also marks the copies of [[PathSteps]], which would agree but are costly.
  *
  * The rule runs at the end of each pass of the optimiser. In the pass that makes the copies, Spark has already pushed
  * filters into the original and pruned its columns, and has not yet done so differently for each copy.
@@ -21,8 +22,9 @@ private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
     lazy val identities = plan.collect { case copy: SubplanCopy => copy.identity }
     def isAlone(copy: SubplanCopy) = identities.count(_ eq copy.identity) == 1
     // The table of rings() is marked before it is known whether it makes a choice, and whether Spark will copy it.
-    val needed = unmarking(plan)(copy => !isEnabled || isAlone(copy) || !makesAChoice(copy.child))
-    if (isEnabled && choices(needed).size > 1 && needed.exists(isBlock)) marked(needed) else needed
+    val needed =
+      unmarking(plan)(copy => !isEnabled || isAlone(copy) || !makesAChoice(copy.child) && !listsPaths(copy.child))
+    if (isEnabled && hasCopies(needed) && choices(needed).size > 1 && needed.exists(isBlock)) marked(needed) else needed
   }
 
   /** Removes the marks that meet the condition. */
@@ -49,6 +51,12 @@ private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
     if (identities.isEmpty) plan else mark(plan)
   }
 
+  /** A cheap first test, since a copy has its original's column ids, down to the scans. */
+  private def hasCopies(plan: LogicalPlan): Boolean = {
+    val leaves = plan.collectLeaves().map(_.output.map(_.exprId))
+    leaves.distinct.size < leaves.size
+  }
+
   /** Those that have no mark yet. */
   private def choices(plan: LogicalPlan): Seq[LogicalPlan] =
     if (plan.isInstanceOf[SubplanCopy]) Nil else Seq(plan).filter(isStorableChoice) ++ plan.children.flatMap(choices)
@@ -57,7 +65,10 @@ private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
   def normalised(part: LogicalPlan): LogicalPlan = RemoveNoopOperators(RemoveRedundantAliases(part))
 
   private def isStorableChoice(step: LogicalPlan): Boolean =
-    !step.isInstanceOf[InMemoryRelation] && isChoice(step) && PlanInternals.holdsNoJvmObjects(step)
+    !step.isInstanceOf[InMemoryRelation] && (isChoice(step) || listsPaths(step)) && PlanInternals.holdsNoJvmObjects(
+      step)
+
+  private def listsPaths(step: LogicalPlan): Boolean = step.isInstanceOf[Join] && StageChoice.sharesPaths(step)
 
   private def isBlock(step: LogicalPlan): Boolean = step.isInstanceOf[CubeJoin] || FlattenedJoins.blockAt(step).nonEmpty
 }

@@ -3,6 +3,7 @@ package hypercube.spark.rules
 import scala.annotation.tailrec
 import scala.collection.mutable
 
+import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.Repeatability.makesAChoice
 import hypercube.spark.recognise.{
   CubeJoin,
@@ -26,7 +27,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DataType
 
 /**
- * In a query that has a block, computes once and stores each part whose copies must agree and might not.
+ * In a query that has a block or belongs to a batch, computes once and stores each part whose copies must agree and might not.
  *
  * Spark copies such parts freely, and counts on its reuse of exchanges to make the copies agree. A block's inputs are
  * planned apart, where no exchange is reused, so two copies of a LIMIT through ties would keep different rows.
@@ -35,10 +36,19 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     extends Rule[LogicalPlan]
     with PredicateHelper {
   override def apply(plan: LogicalPlan): LogicalPlan = {
-    lazy val shared = shareMarked(markOuterRows(share(plan)))
-    def isNeeded = !shared.fastEquals(plan) && RecogniseMultiJoins.findsABlock(shared)
+    lazy val shared = withFrontiers(shareMarked(markOuterRows(share(plan))))
+    def hasOurWith = plan.exists(PartialFunction.cond(_) { case cte: CTERelationDef => cte.id < 0 })
+    def isNeeded =
+      !shared.fastEquals(plan) && (hasOurWith || StageChoice.isOn(session) || RecogniseMultiJoins.findsABlock(shared))
     if (RecogniseMultiJoins.appliesTo(plan) && isNeeded) shared else unmarking(plan)(_ => true)
   }
+
+  private def withFrontiers(plan: LogicalPlan): LogicalPlan =
+    if (!StageChoice.isOn(session)) plan
+    else
+      StageChoice.cuttingFrontiers(plan, HypercubeSettings.tuning(conf)) { groups =>
+        Materialized(groups.output, new SharedSubplan(session, groups, Some(1)))
+      }
 
   /**
    * Any WITH that Spark has not inlined by now is read several times, and is not deterministic. It may hold a copy of a
@@ -49,8 +59,9 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     plan.collectFirst { case cte: CTERelationDef if PlanInternals.isSelfContained(cte.child) => cte } match {
       case None => plan
       case Some(cte) =>
-        val wanted = ReadersGuards.entering(filtersOn(cte, plan)).reduceOption(And)
-        val shared = new SharedSubplan(session, wanted.foldRight(cte.child)(Filter))
+        val filters = filtersOn(cte, plan)
+        val wanted = ReadersGuards.entering(filters).reduceOption(And)
+        val shared = new SharedSubplan(session, wanted.foldRight(cte.child)(Filter), Some(filters.size))
         share(plan.transformUpWithSubqueries {
           case reference: CTERelationRef if reference.cteId == cte.id => Materialized(reference.output, shared)
           case OptimizerBarrier(rows @ PhysicalOperation(_, _, _: Materialized)) => rows

@@ -1,12 +1,13 @@
 package hypercube.spark.rules
 
+import hypercube.spark.driver.MeasuredSizes
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import hypercube.spark.recognise._
-import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern
+import org.apache.spark.sql.classic.SparkSession
 
 /**
  * Replaces each block of inner joins by a [[CubeJoin]], or by [[BroadcastJoins]] if its largest input can stay. It runs after Spark has pushed filters and projections down,
@@ -19,14 +20,22 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
 
   /** Spark optimises a subquery before the query around it, in which another extension may expect to find its scans. */
   private def mustStayVisible(plan: LogicalPlan): Boolean =
-    plan.isInstanceOf[Subquery] && RunOtherExtensionsFirst.anyExist
+    plan.isInstanceOf[Subquery] && RunOtherExtensionsFirst.anyExist && plan
+      .collectWithSubqueries { case leaf: LeafNode => leaf }
+      .exists(TableSnapshot.of(_).isEmpty)
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan
     else {
       FallbackPolicy.tagJoinsBelowFileReaders(plan)
-      val keyed = FlattenedJoins.withKeysComputedBelow(plan.transformAllExpressions(readersOfSharedCtes))
-      val ready = FlattenedJoins.withBlocksEndedAtKeys(keyed)
+      HypercubeSettings.yieldBytes(conf).foreach(new CheaperInSpark(_).tagJoinsOf(plan))
+      val streamed =
+        new StreamingLimits(joins => broadcasts.exists(_.canStay(joins)))
+          .appliedTo(KeyDisjunctions.appliedTo(TupleEqualities.appliedTo(plan)))
+      val keyed = FlattenedJoins.withKeysComputedBelow(streamed.transformAllExpressions(readersOfSharedCtes))
+      val ready = FlattenedJoins.withBlocksEndedAtKeys(
+        keyed,
+        (input, key) => SparkSession.getActiveSession.flatMap(MeasuredSizes.hasFewValues(_, input, key)))
       val recognised = ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
         recognise(node).fold(node)(keepingOutput(node, _))
       }

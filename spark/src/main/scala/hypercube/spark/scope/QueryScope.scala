@@ -13,7 +13,7 @@ import scala.collection.mutable
  * @param parent the query that this is a part of. A part stops with its query, but may fail alone
  */
 private[spark] final class QueryScope private[scope] (
-    private[scope] val id: String,
+    val id: String,
     private[scope] val properties: Properties,
     private[scope] val isSingleUse: Boolean,
     private[scope] val parent: Option[QueryScope]) {

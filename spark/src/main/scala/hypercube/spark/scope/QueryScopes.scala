@@ -7,7 +7,7 @@ import scala.concurrent.ExecutionContext.parasitic
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.driver.DriverRuntime
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
@@ -44,6 +44,9 @@ private[spark] final class QueryScopes private (private val context: SparkContex
   /** Makes one query, which will not be run again, of all that this thread runs until the result is closed. */
   def open(): ScopeHandle = new Opened(isSingleUse = true, parent = None)
 
+  /** Whether this thread works for a query that is being run, and not just planned. */
+  def isInQuery: Boolean = current.isDefined
+
   /** Runs `work` for this thread's query. If it fails, the other stages of its SQL execution stop too. */
   def inQuery[T](work: QueryScope => T): T = current match {
     case None => Using.resource(new Opened(isSingleUse = false, parent = None))(_ => inQuery(work))
@@ -72,6 +75,17 @@ private[spark] final class QueryScopes private (private val context: SparkContex
       opened.leave()
       // The query may have ended before it could know of this part.
       if (!live.contains(query.id)) close(opened.scope.id, None)
+    }
+  }
+
+  /** Gives a function by which another thread does the work later, as [[apart]] would on this one for the whole query. */
+  def forLater[T](query: QueryScope)(work: QueryScope => T): () => T = {
+    val properties = scheduler.localProperties
+    properties.setProperty(QueryScopes.Property, query.root.id)
+    () => {
+      scheduler.localProperties.stringPropertyNames.forEach(context.setLocalProperty(_, null))
+      properties.stringPropertyNames.forEach(name => context.setLocalProperty(name, properties.getProperty(name)))
+      apart(work)
     }
   }
 
@@ -218,7 +232,7 @@ private[spark] object QueryScopes {
     job.rdds.exists(rdd => rdd.getStorageLevel.isValid && !inputs(rdd.id))
   }
 
-  private def cancelled(reason: String) = new JoinException(JoinException.Code.CANCELLED, reason)
+  private def cancelled(reason: String) = new CodedException(ErrorCode.CANCELLED, reason)
 
   private def after(millis: Long)(work: => Unit): Unit =
     CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, _.run()).execute(() => work)

@@ -1,5 +1,7 @@
 package hypercube.spark.vector
 
+import java.nio.{ByteBuffer, ByteOrder}
+
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
@@ -7,11 +9,11 @@ import hypercube.core.tile.{ColumnarRows, WordColumn}
 import hypercube.core.vector.{BatchColumn, ColumnSource, RowBatch, ValueKind}
 import hypercube.core.vector.expression.WideDecimals
 import hypercube.core.vector.keys.ValueOrder
-import hypercube.spark.codegen.{ColumnPacker, ColumnRow, GeneratedCode}
+import hypercube.spark.codegen.{ColumnPacker, ColumnRow, DecimalWrapper}
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.types.{DataType, Decimal}
-import org.apache.spark.unsafe.Platform
+import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
  * Converts between batches, Spark's rows, and columns as tiles and shards store them. Stored columns differ from a
@@ -38,6 +40,13 @@ object Batches {
     }
   }
 
+  /** Copies the values, since a scan reuses its vectors. */
+  def fromVectors(vectors: ColumnarBatch, types: Seq[DataType]): Iterator[RowBatch] = {
+    val packer = new ColumnPacker(types, vectors.numRows)
+    packer.add(vectors)
+    fromColumnar(packer.result(), types)
+  }
+
   def fromRows(rows: Iterator[InternalRow], types: Seq[DataType]): Iterator[RowBatch] = {
     val packer = new ColumnPacker(types, RowBatch.MOST_ROWS)
     Iterator.continually(rows).takeWhile(_.hasNext).map { _ =>
@@ -50,39 +59,33 @@ object Batches {
     }
   }
 
-  /** The result has heaps of its own, with nothing in them but its values. */
+  /** The result may share its heaps with other rows. */
   def toColumnar(batch: RowBatch, types: Seq[DataType]): ColumnarRows = {
     val columns = types.zipWithIndex.map { case (dataType, ordinal) =>
       val values = batch.values(ordinal)
-      if (isWide(dataType)) wrapped(RowBatch.of(batch.size, values), dataType)
-      else if (values.heap == null) values
-      else values.gather(Array.range(0, batch.size), batch.size)
+      if (isWide(dataType)) DecimalWrapper.wrapAll(values) else values
     }
     new ColumnarRows(batch.size, columns.toArray)
   }
 
   /** As with Spark's own operators, each row is overwritten by the next. */
   def toRows(batches: Iterator[RowBatch], types: Seq[DataType]): Iterator[UnsafeRow] = {
-    val columns = types.zipWithIndex.map { case (dataType, at) => BoundReference(at, dataType, nullable = true) }
-    val toUnsafe = GeneratedCode.projection(columns)
-    batches.flatMap(new BatchRowView(_).all).map(toUnsafe(_))
+    val writer = new BatchRowWriter(types)
+    batches.flatMap(writer.rowsOf)
   }
 
   private def isWide(dataType: DataType): Boolean = ValueKinds.of(dataType) == ValueKind.WIDE_DECIMAL
 
-  private def wrapped(decimals: RowBatch, dataType: DataType): WordColumn = {
-    val packer = new ColumnPacker(Seq(dataType), decimals.size)
-    new BatchRowView(decimals).all.foreach(packer.add)
-    packer.result().columns()(0)
-  }
-
   /** The field of such a row says where in the row the bytes of the unscaled value lie. */
   private def unwrapped(stored: WordColumn): WordColumn = {
     val locations = new Array[Long](stored.words.length)
-    val wrapper = new UnsafeRow(1)
-    for (row <- locations.indices) if (!stored.isNull(row)) {
-      wrapper.pointTo(stored.heap, Platform.BYTE_ARRAY_OFFSET.toLong + stored.offset(row), stored.length(row))
-      locations(row) = wrapper.getLong(0) + WordColumn.locate(stored.offset(row), 0)
+    val fields = Option(stored.heap).map(ByteBuffer.wrap(_).order(ByteOrder.LITTLE_ENDIAN)).orNull
+    var row = 0
+    while (row < locations.length) {
+      val start = stored.offset(row)
+      if (!stored.isNull(row))
+        locations(row) = fields.getLong(start + java.lang.Long.BYTES) + WordColumn.locate(start, 0)
+      row += 1
     }
     WideDecimals.inWordsIfPossible(new WordColumn(locations, stored.nulls, stored.heap))
   }

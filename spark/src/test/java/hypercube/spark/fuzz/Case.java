@@ -53,6 +53,8 @@ record Case(Database database, Map<String, String> settings, Statement query) {
         settings.computeIfPresent("spark.hypercube.workers", (name, any) -> "" + dice.between(2, 12));
         if (dice.chance(0.8)) {
             Stream.of("workers", "slices", "cellMemory").forEach(name -> settings.remove("spark.hypercube." + name));
+            // Ordinary joins then run where all but the fewest rows lie.
+            if (shards == 4 || shards == 16) settings.put("spark.hypercube.stayRows", "" + SCALE * 3);
         }
         return settings;
     }

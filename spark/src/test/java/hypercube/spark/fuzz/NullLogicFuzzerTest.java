@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.LocalSpark;
 import hypercube.spark.fuzz.NullLogicFuzzer.Result;
-import hypercube.testing.KnownIssue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +22,6 @@ class NullLogicFuzzerTest {
     }
 
     @Test
-    @KnownIssue(name = "subquery-in-set-operation-fails", failsWith = "OUR_ERROR")
     void aCorrelatedLimitMayStandInAnIntersectAll() throws Exception {
         var counts = new NullLogicFuzzer(LocalSpark::session, 1226, 1).run(1);
         assertTrue(counts.containsKey(Result.AGREED), counts::toString);

@@ -46,6 +46,9 @@ final class ReductionCoverage {
         DECLINED.matcher(estimate.text())
                 .results()
                 .forEach(why -> traits.add("unreduced: " + why.group(1).strip()));
+        var operators = outcome.report().operators();
+        if (operators.vectorOperators() > 0) traits.add("used vector operators");
+        operators.rowOperators().forEach(why -> traits.add("row by row: " + why));
         if (estimate.scans().isEmpty()) return traits;
 
         if (estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);

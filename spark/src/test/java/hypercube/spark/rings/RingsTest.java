@@ -102,6 +102,69 @@ class RingsTest {
         assertEquals(expected, found);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("hunts")
+    void findsThroughSomeAccountsWhatItFindsAmongAll(String options) {
+        var sql = "SELECT accounts, hops.id FROM rings(TABLE(paid), 'from', 'pay ee', " + options;
+        var among = spark.sql(sql + ") WHERE arrays_overlap(accounts, array('n2', 'n5'))");
+        var through = spark.sql(sql + ", through => array('n2', NULL, 'n5'))");
+        assertEquals(sorted(among.collectAsList()), sorted(through.collectAsList()));
+    }
+
+    static Stream<Arguments> traces() {
+        Predicate<List<Hop>> fromOne = path -> path.get(0).src == 1;
+        Predicate<List<Hop>> toTwoOrThree = path -> List.of(2, 3).contains(path.get(path.size() - 1).dst);
+        Predicate<List<Hop>> bounded = eachLink((hop, next) ->
+                        next.day > hop.day && next.amount <= hop.amount && next.amount * 10 >= hop.amount * 8)
+                .and(path -> path.get(path.size() - 1).day - path.get(0).day <= 6);
+        var bounds = "time => 'day', window => INTERVAL 6 DAY, amount => 'amount', tolerance => 0.2";
+        return Stream.of(
+                arguments("from => 'n1'", 1, 3, fromOne),
+                arguments("2, to => array('n2', 'n3')", 2, 2, toTwoOrThree),
+                arguments("2, 4, from => 'n1', to => array('n2', 'n3')", 2, 4, fromOne.and(toTwoOrThree)),
+                arguments("max_length => 5, to => array('n2', 'n3'), " + bounds, 1, 5, toTwoOrThree.and(bounded)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("traces")
+    void pathsAreThoseOfAWalk(String options, int shortest, int longest, Predicate<List<Hop>> qualifies) {
+        var expected = new ArrayList<String>();
+        List<List<Hop>> paths =
+                HOPS.stream().filter(hop -> hop.src != hop.dst).map(List::of).toList();
+        for (int length = 1; length <= longest; length++, paths = oneHopLonger(paths)) {
+            for (var path : length < shortest
+                    ? List.<List<Hop>>of()
+                    : paths.stream().filter(qualifies).toList()) {
+                var accounts =
+                        Stream.concat(Stream.of(path.get(0).src), path.stream().map(Hop::dst));
+                expected.add(length + " " + accounts.map(id -> "n" + id).toList()
+                        + path.stream().map(Hop::id).toList());
+            }
+        }
+        assertFalse(expected.isEmpty());
+        var found = spark
+                .sql("SELECT length, accounts, hops.id FROM paths(TABLE(paid), 'from', 'pay ee', " + options + ")")
+                .collectAsList()
+                .stream()
+                .map(row -> row.getInt(0) + " " + row.getList(1) + row.getList(2));
+        assertEquals(sorted(expected), sorted(found.toList()));
+    }
+
+    @Test
+    void aListOfAccountsIsNeverTakenForAllOfThem() {
+        var call = "FROM %s(TABLE(paid), 'from', 'pay ee'%s)";
+        assertEquals(
+                0, spark.sql(call.formatted("rings", ", through => array()")).count());
+        assertEquals(
+                0, spark.sql(call.formatted("paths", ", to => NULL::STRING")).count());
+        Map.of("", "give the accounts to start from", ", from => 1", "put the account in quotes")
+                .forEach((arguments, advice) -> {
+                    var error =
+                            assertThrows(AnalysisException.class, () -> spark.sql(call.formatted("paths", arguments)));
+                    assertTrue(error.getMessage().contains(advice), error.getMessage());
+                });
+    }
+
     @Test
     void runsAsOneCubeJoinForEachLength() {
         var outcome = Outcome.of(spark, """
@@ -166,6 +229,20 @@ class RingsTest {
     void saysWhatIsWrongWithItsArguments(String arguments, String advice) {
         var error = assertThrows(AnalysisException.class, () -> spark.sql("SELECT * FROM rings(" + arguments + ")"));
         assertTrue(error.getMessage().contains(advice), error.getMessage());
+    }
+
+    private static List<List<Hop>> oneHopLonger(List<List<Hop>> paths) {
+        return paths.stream()
+                .flatMap(path -> HOPS.stream()
+                        .filter(next -> next.src == path.get(path.size() - 1).dst && next.src != next.dst)
+                        .filter(next -> path.stream().noneMatch(hop -> hop.src == next.dst))
+                        .map(next ->
+                                Stream.concat(path.stream(), Stream.of(next)).toList()))
+                .toList();
+    }
+
+    private static List<String> sorted(List<?> rows) {
+        return rows.stream().map(Object::toString).sorted().toList();
     }
 
     private static void walk(List<Hop> path, int longest, Predicate<List<Hop>> qualifies, Set<List<Hop>> rings) {

@@ -1,24 +1,30 @@
 package hypercube.store.catalog;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.TableDraft;
 import hypercube.store.version.LoadVersion;
+import java.util.Arrays;
 import java.util.Map;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.expressions.MetadataAttribute;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Transpose;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.execution.command.ResetCommand;
 import org.apache.spark.sql.execution.command.SetCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
 
 /**
- * Binds all tables of a query to one version, just before it is optimised. Spark looks tables up one at a time, and a
+ * Binds all tables of a query to one version, but for those with a VERSION AS OF, just before it is optimised. Spark looks tables up one at a time, and a
  * DataFrame or a view of one remembers them for as long as it lives, so an analysed plan can mix any number of versions.
  */
 public final class OneVersionExtension implements SparkSessionExtensionsProvider {
@@ -28,6 +34,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectHintResolutionRule(TransposeSource::recorder);
+        extensions.injectResolutionRule(session -> StoredView.expansion());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
     }
@@ -44,7 +51,22 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             if (choosesVersion(plan)) {
                 VersionScope.unsettle(spark);
             }
-            return plan.transformUpWithSubqueries(new Binding());
+            VersionCatalog.draft().ifPresent(draft -> describe(plan, draft));
+            return StoredSubqueries.in(plan.transformUpWithSubqueries(new Binding()));
+        }
+
+        /** The scan of the files that are rewritten has a table of Spark's own, and so does not count as a read. */
+        private static void describe(LogicalPlan plan, TableDraft draft) {
+            if (plan.containsPattern(TreePattern.PLAN_EXPRESSION())) {
+                draft.markJoin();
+            }
+            plan.foreachWithSubqueries(operator -> {
+                if (operator instanceof DataSourceV2Relation relation
+                        && (relation.table() instanceof SnapshotTable || relation.table() instanceof DraftTable)) {
+                    draft.reads(relation.table().name());
+                }
+                return BoxedUnit.UNIT;
+            });
         }
 
         private static boolean choosesVersion(LogicalPlan plan) {
@@ -78,19 +100,28 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             }
             DataSourceV2Relation relation = (DataSourceV2Relation) plan;
             SnapshotTable analysed = (SnapshotTable) relation.table();
-            SnapshotTable bound = catalog.table(version, analysed.name())
-                    .filter(table -> table.schema().equals(relation.schema()))
+            LoadVersion read = relation.timeTravelSpec().isEmpty()
+                    ? version
+                    : catalog.versionAsOf(relation.timeTravelSpec().get());
+            SnapshotTable bound = catalog.table(read, analysed.name())
+                    .filter(table -> table.schema().equals(ownColumns(relation)))
                     .orElseThrow(() -> new CodedException(
                             ErrorCode.TABLE_CHANGED,
                             "In version %d, %s does not have the columns that this query was built on; build it again."
-                                    .formatted(version.number(), analysed.name())));
+                                    .formatted(read.number(), analysed.name())));
             return relation.copy(
                     bound,
                     relation.output(),
                     relation.catalog(),
                     relation.identifier(),
-                    new CaseInsensitiveStringMap(Map.of(BOUND, Long.toString(version.number()))),
+                    new CaseInsensitiveStringMap(Map.of(BOUND, Long.toString(read.number()))),
                     relation.timeTravelSpec());
+        }
+
+        private static StructType ownColumns(DataSourceV2Relation relation) {
+            return new StructType(Arrays.stream(relation.schema().fields())
+                    .filter(field -> !MetadataAttribute.isValid(field.metadata()))
+                    .toArray(StructField[]::new));
         }
     }
 }

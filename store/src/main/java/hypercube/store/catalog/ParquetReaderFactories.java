@@ -34,8 +34,12 @@ final class ParquetReaderFactories {
 
     private ParquetReaderFactories() {}
 
-    /** @param hints filters by which the reader may skip row groups */
-    static PartitionReaderFactory of(SparkSession spark, StructType stored, StructType read, Filter[] hints) {
+    /**
+     * @param constants columns that follow those read, and whose values come with each file
+     * @param hints filters by which the reader may skip row groups
+     */
+    static PartitionReaderFactory of(
+            SparkSession spark, StructType stored, StructType read, StructType constants, Filter[] hints) {
         SQLConf settings = spark.sessionState().conf();
         var key = new Key(spark.sparkContext().applicationId(), settings.getAllConfs(), stored, read);
         var known = UNFILTERED.asMap().computeIfAbsent(key, absent -> unfiltered(spark, stored, read));
@@ -44,7 +48,7 @@ final class ParquetReaderFactories {
                 known.broadcastedConf(),
                 known.dataSchema(),
                 known.readDataSchema(),
-                known.partitionSchema(),
+                constants,
                 hints,
                 known.aggregation(),
                 known.options());

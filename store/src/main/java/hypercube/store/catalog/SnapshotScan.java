@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.store.table.ColumnBounds;
 import hypercube.store.table.DecodedSizes;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SnapshotMetadata;
@@ -7,18 +8,27 @@ import hypercube.store.table.SplitPlanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
@@ -27,14 +37,17 @@ import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.Statistics;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.SupportsReportStatistics;
+import org.apache.spark.sql.connector.read.colstats.ColumnStatistics;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.internal.connector.SupportsMetadata;
 import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.collection.immutable.Map$;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -44,22 +57,28 @@ import scala.jdk.javaapi.CollectionConverters;
  * decodes them.
  *
  * @param hints filters by which the reader may skip files and row groups; Spark tests the rows again
+ * @param describes whether the join has asked for its files' extremes and digest, which Spark has no use for
  */
-record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints)
-        implements Scan, Batch, SupportsReportStatistics {
+record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints, boolean describes)
+        implements Scan, Batch, SupportsReportStatistics, SupportsMetadata {
     static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownCatalystFilters {
         private final SnapshotTable table;
+        private final boolean describes;
         private StructType columns;
         private List<Filter> hints = List.of();
 
-        Builder(SnapshotTable table) {
+        Builder(SnapshotTable table, CaseInsensitiveStringMap options) {
+            this.describes = options.getBoolean("hypercube.describe", false);
             this.table = table;
             this.columns = table.schema();
         }
 
         @Override
         public void pruneColumns(StructType required) {
-            columns = required;
+            // The reader gives the hidden columns last.
+            columns = new StructType(Arrays.stream(required.fields())
+                    .sorted(Comparator.comparing(field -> table.hides(field.name())))
+                    .toArray(StructField[]::new));
         }
 
         /** Spark tests every condition again, the simple ones first. */
@@ -83,16 +102,13 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
          * that has been without checksums, since damage to its statistics would skip rows unnoticed.
          */
         private List<Filter> hintsAmong(List<Filter> filters) {
-            if (!table.contents().files().stream()
-                    .allMatch(table.store().snapshots().verifier()::hasChecksumsFromItsLoad)) {
-                return List.of();
+            Set<String> exact = new HashSet<>(Set.of(HiddenColumn.VERSION.nameIn(table.schema())));
+            if (areBoundsSound(table)) {
+                Arrays.stream(table.schema().fields())
+                        .filter(field ->
+                                field.dataType() != DataTypes.DoubleType && field.dataType() != DataTypes.FloatType)
+                        .forEach(field -> exact.add(QuotingUtils.quoteIfNeeded(field.name())));
             }
-            Set<String> exact = Arrays.stream(table.schema().fields())
-                    .filter(field ->
-                            field.dataType() != DataTypes.DoubleType && field.dataType() != DataTypes.FloatType)
-                    .map(StructField::name)
-                    .map(QuotingUtils::quoteIfNeeded)
-                    .collect(Collectors.toSet());
             return filters.stream()
                     .filter(filter -> exact.containsAll(List.of(filter.references())))
                     .toList();
@@ -105,20 +121,35 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         }
 
         @Override
-        public Scan build() {
-            return new SnapshotScan(table, columns, hints);
+        public SnapshotScan build() {
+            return new SnapshotScan(table, columns, hints, describes);
         }
     }
 
-    private record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
+    private static boolean areBoundsSound(SnapshotTable table) {
+        return table.contents().files().stream()
+                .allMatch(table.store().snapshots().verifier()::hasChecksumsFromItsLoad);
+    }
+
+    private record Size(
+            OptionalLong sizeInBytes, OptionalLong numRows, Map<NamedReference, ColumnStatistics> columnStats)
+            implements Statistics {}
 
     @Override
     public Statistics estimateStatistics() {
+        if (describes) {
+            return new Size(
+                    OptionalLong.empty(),
+                    OptionalLong.empty(),
+                    ScannedExtremes.of(areBoundsSound(table) ? files() : List.of()));
+        }
         long rows = files().stream().mapToLong(SnapshotContents.File::rows).sum();
         long guessed = rows * Math.max(1, readSchema.defaultSize());
         boolean mayBeBroadcast = rows <= SQLConf.get().autoBroadcastJoinThreshold() / Long.BYTES;
         return new Size(
-                OptionalLong.of(mayBeBroadcast ? Math.max(guessed, wideBytes()) : guessed), OptionalLong.of(rows));
+                OptionalLong.of(mayBeBroadcast ? Math.max(guessed, wideBytes()) : guessed),
+                OptionalLong.of(rows),
+                Map.of());
     }
 
     /** What the columns of no fixed width take. Spark would guess 20 bytes for a string, and one element for an array. */
@@ -141,6 +172,17 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         return bytes;
     }
 
+    /** A file never changes, so equal digests mean equal rows. */
+    @Override
+    public scala.collection.immutable.Map<String, String> getMetaData() {
+        if (!describes) {
+            return Map$.MODULE$.empty();
+        }
+        String names =
+                files().stream().map(SnapshotContents.File::name).sorted().collect(Collectors.joining("\n"));
+        return new scala.collection.immutable.Map.Map1<>("hypercube.files", DigestUtils.sha256Hex(names));
+    }
+
     @Override
     public String description() {
         return table.name() + " " + hints;
@@ -153,30 +195,68 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public InputPartition[] planInputPartitions() {
+        return partitionsOf(files());
+    }
+
+    InputPartition[] partitionsOf(List<SnapshotContents.File> files) {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
-        List<SnapshotContents.File> files = files();
         table.store().onDisk(() -> {
             table.store().snapshots().verifier().requireSound(files, table.schema());
             return null;
         });
         var tasks = SplitPlanner.of(files, cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
-        Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));
+        Function<SnapshotContents.File, InternalRow> hidden = hiddenValues();
+        Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index), hidden)));
         return partitions;
     }
 
-    private List<SnapshotContents.File> files() {
+    /** The files that may have a row which passes the hints. */
+    List<SnapshotContents.File> files() {
+        String version = HiddenColumn.VERSION.nameIn(table.schema());
+        List<Filter> ofVersion = hints.stream()
+                .filter(hint -> List.of(hint.references()).contains(version))
+                .toList();
         return table.contents().files().stream()
                 .filter(file -> hints.stream().allMatch(file.bounds()::mayPass))
+                .filter(file -> ofVersion.stream()
+                        .allMatch(hint -> ColumnBounds.constant(version, table.versionOf(file))
+                                .mayPass(hint)))
                 .toList();
     }
 
-    private FilePartition partition(int index, List<SplitPlanner.RowGroupRange> ranges) throws IOException {
+    private StructType columnsThat(java.util.function.Predicate<String> pass) {
+        return new StructType(Arrays.stream(readSchema.fields())
+                .filter(field -> pass.test(field.name()))
+                .toArray(StructField[]::new));
+    }
+
+    private StructType hiddenColumns() {
+        return columnsThat(table::hides);
+    }
+
+    private Function<SnapshotContents.File, InternalRow> hiddenValues() {
+        StructType hidden = hiddenColumns();
+        if (hidden.isEmpty()) {
+            return file -> InternalRow.empty();
+        }
+        Map<String, Integer> numbers = new HashMap<>();
+        table.contents().files().forEach(file -> numbers.put(file.name(), numbers.size()));
+        return file -> new GenericInternalRow(Arrays.stream(hidden.fieldNames())
+                .map(name -> name.endsWith(HiddenColumn.FILE.name())
+                        ? (Object) numbers.get(file.name())
+                        : (Object) table.versionOf(file))
+                .toArray());
+    }
+
+    private FilePartition partition(
+            int index, List<SplitPlanner.RowGroupRange> ranges, Function<SnapshotContents.File, InternalRow> hidden)
+            throws IOException {
         SnapshotMetadata snapshots = table.store().snapshots();
         List<PartitionedFile> files = new ArrayList<>();
         for (SplitPlanner.RowGroupRange range : ranges) {
             files.add(new PartitionedFile(
-                    InternalRow.empty(),
+                    hidden.apply(range.file()),
                     SparkPath.fromPath(snapshots.pathOf(range.file())),
                     range.start(),
                     range.end() - range.start(),
@@ -190,7 +270,17 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
+        // Parquet would cut a constant down to the narrower type of an older file.
+        Set<String> unfit = new HashSet<>(List.of(HiddenColumn.VERSION.nameIn(table.schema())));
+        table.contents().traits().widened().forEach(column -> unfit.add(QuotingUtils.quoteIfNeeded(column)));
+        Filter[] filters = hints.stream()
+                .filter(hint -> Collections.disjoint(unfit, List.of(hint.references())))
+                .toArray(Filter[]::new);
         return new DamageReportingReaders(ParquetReaderFactories.of(
-                SparkSession.active(), table.schema(), readSchema, hints.toArray(Filter[]::new)));
+                SparkSession.active(),
+                table.schema(),
+                columnsThat(name -> !table.hides(name)),
+                hiddenColumns(),
+                filters));
     }
 }

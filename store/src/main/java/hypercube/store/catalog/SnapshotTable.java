@@ -1,10 +1,14 @@
 package hypercube.store.catalog;
 
+import hypercube.core.error.CodedException;
 import hypercube.store.Store;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.Snapshot;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.apache.spark.sql.connector.catalog.MetadataColumn;
+import org.apache.spark.sql.connector.catalog.SupportsMetadataColumns;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.read.ScanBuilder;
@@ -12,7 +16,7 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** A snapshot as a read-only Spark table. Two are equal exactly when they are the same data, in any session. */
-record SnapshotTable(Store store, String name, Snapshot snapshot) implements SupportsRead {
+record SnapshotTable(Store store, String name, Snapshot snapshot) implements SupportsRead, SupportsMetadataColumns {
     SnapshotContents contents() {
         return store.onDisk(() -> store.snapshots().read(snapshot));
     }
@@ -36,11 +40,39 @@ record SnapshotTable(Store store, String name, Snapshot snapshot) implements Sup
 
     @Override
     public Map<String, String> properties() {
-        return Map.of("hypercube.snapshot", snapshot.metadata(), "hypercube.rows", Long.toString(snapshot.rows()));
+        Map<String, String> properties = new HashMap<>(
+                Map.of("hypercube.snapshot", snapshot.metadata(), "hypercube.rows", Long.toString(snapshot.rows())));
+        try {
+            long newest =
+                    contents().files().stream().mapToLong(this::versionOf).max().orElse(0);
+            properties.put("hypercube.newest", Long.toString(newest));
+        } catch (CodedException unknown) {
+            // A damaged manifest of another version must not stop a query that does not ask for _version.
+        }
+        return properties;
+    }
+
+    /** Whether a column that a scan gives is a {@link HiddenColumn}. */
+    boolean hides(String column) {
+        return schema().getFieldIndex(column).isEmpty();
+    }
+
+    long versionOf(SnapshotContents.File file) {
+        return store.onDisk(() -> store.snapshots().versionOf(file));
+    }
+
+    @Override
+    public MetadataColumn[] metadataColumns() {
+        return new MetadataColumn[] {HiddenColumn.VERSION, HiddenColumn.FILE};
+    }
+
+    @Override
+    public boolean canRenameConflictingMetadataColumns() {
+        return true;
     }
 
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        return new SnapshotScan.Builder(this);
+        return new SnapshotScan.Builder(this, options);
     }
 }

@@ -106,6 +106,19 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
         }
     }
 
+    @Override
+    public boolean renameFolder(String from, String to) throws IOException {
+        try {
+            hdfs().rename(path(from), path(to), Options.Rename.OVERWRITE);
+            return true;
+        } catch (IOException failure) {
+            if (exists(from) && !list(to).isEmpty()) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
     /** Readers see another client's change before it is journalled. A later change is journalled after it. */
     @Override
     public void sync(String folder) throws IOException {

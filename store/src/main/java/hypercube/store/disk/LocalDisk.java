@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +142,20 @@ final class LocalDisk implements StoreDisk {
         }
         delete(from);
         return true;
+    }
+
+    @Override
+    public boolean renameFolder(String from, String to) throws IOException {
+        try {
+            Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } catch (IOException failure) {
+            if (Files.isRegularFile(root.resolve(to))
+                    || !children(root.resolve(to)).isEmpty()) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     @Override

@@ -1,7 +1,7 @@
 package hypercube.store.disk;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -46,14 +46,19 @@ public final class LocationParser {
         return resolved;
     }
 
-    /** A place for a store or a result. Both are published by a rename, which object stores do not make atomic. */
+    public static boolean isObjectStore(Path path) {
+        return "s3a".equals(path.toUri().getScheme());
+    }
+
+    /** A place for a result, which may also be in S3. */
+    public static Path result(String location) {
+        Path path = parsed(location);
+        return isObjectStore(path) ? path : writable(location);
+    }
+
+    /** A place for what is published by a rename, which object stores do not make atomic. */
     public static Path writable(String location) {
-        Path path;
-        try {
-            path = new Path(location);
-        } catch (IllegalArgumentException malformed) {
-            throw refusal("'%s' is neither a path nor a URL.", location);
-        }
+        Path path = parsed(location);
         URI uri = path.toUri();
         boolean local = uri.getScheme() == null || uri.getScheme().equals("file");
         if (local && uri.getAuthority() != null) {
@@ -61,7 +66,7 @@ public final class LocationParser {
         }
         if (!local && !uri.getScheme().equals("hdfs")) {
             throw refusal(
-                    "Cannot write to '%s'. Give a local folder or an hdfs:// URL, where a rename is known to be atomic.",
+                    "Cannot write to '%s'. Give a local folder or an hdfs:// URL, where a rename is known to be atomic. A result may also go to s3a://.",
                     location);
         }
         return "file".equals(uri.getScheme()) && location.contains("..") ? onDisk(location) : path;
@@ -90,6 +95,14 @@ public final class LocationParser {
                     ? "no file system is installed for " + path.toUri().getScheme() + " URLs"
                     : cause.toString();
             throw refusal("Cannot use '%s': %s.", path, why);
+        }
+    }
+
+    private static Path parsed(String location) {
+        try {
+            return new Path(location);
+        } catch (IllegalArgumentException malformed) {
+            throw refusal("'%s' is neither a path nor a URL.", location);
         }
     }
 

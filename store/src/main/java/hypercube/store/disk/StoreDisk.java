@@ -1,7 +1,7 @@
 package hypercube.store.disk;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -82,6 +82,9 @@ public interface StoreDisk {
 
     /** Atomically gives a file a new name. Returns false, and changes nothing, if that name is taken. */
     boolean renameIfAbsent(String from, String to) throws IOException;
+
+    /** Atomically gives a folder a new name, at which there may be an empty folder. Returns false if anything else is there. */
+    boolean renameFolder(String from, String to) throws IOException;
 
     /** Makes durable every name that could be seen in the folder before this call, whoever created it. */
     void sync(String folder) throws IOException;

@@ -1,6 +1,6 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.Serializable;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;

@@ -1,6 +1,6 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.Consumer;

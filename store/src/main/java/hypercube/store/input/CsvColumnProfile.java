@@ -3,7 +3,7 @@ package hypercube.store.input;
 import static org.apache.commons.lang3.ObjectUtils.firstNonNull;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Currency;

@@ -2,8 +2,8 @@ package hypercube.store.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,7 +3,7 @@ package hypercube.store.input;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;

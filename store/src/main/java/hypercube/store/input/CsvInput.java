@@ -1,8 +1,8 @@
 package hypercube.store.input;
 
 import com.google.common.collect.Iterators;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -64,7 +64,8 @@ final class CsvInput {
         Passes passes = new Passes(options, hadoop, notes);
         List<CsvTask> tasks =
                 context.parallelize(files, files.size()).flatMap(passes::cut).collect();
-        InputSchema header = table.orElseGet(() -> tasks.get(0).columns(table));
+        InputSchema header = table.map(columns -> columns.admitting(tasks.get(0).columns(table)))
+                .orElseGet(() -> tasks.get(0).columns(table));
         tasks.forEach(task -> header.requireIn(task.columns(table)));
         String[] names = header.schema().fieldNames();
 
@@ -74,7 +75,9 @@ final class CsvInput {
         Set<Character> delimiters = Set.copyOf(
                 tasks.stream().map(task -> task.dialect().delimiter()).toList());
         CsvColumnProfile[] profiles = passes.emptyProfiles(names);
-        if (table.isEmpty() || delimiters.contains(';') || !tasks.stream().allMatch(CsvTask::startsPlain)) {
+        if (table.map(InputSchema::evolves).orElse(true)
+                || delimiters.contains(';')
+                || !tasks.stream().allMatch(CsvTask::startsPlain)) {
             spread.mapPartitions(own -> Iterators.singletonIterator(passes.profile(own, names)))
                     .collect()
                     .forEach(later -> Arrays.setAll(profiles, at -> profiles[at].merge(later[at])));
@@ -102,7 +105,7 @@ final class CsvInput {
 
     private CsvColumn column(String name, CsvColumnProfile profile, Set<Character> delimiters) {
         Optional<DataType> declared = declaredType(name);
-        DataType type = table.map(columns -> columns.typeOf(name))
+        DataType type = table.flatMap(columns -> columns.fixedTypeOf(name, declared))
                 .or(() -> declared)
                 .orElseGet(() -> profile.type(delimiters.contains(','), notes::add));
         if (declared.isPresent() && !declared.get().equals(type)) {

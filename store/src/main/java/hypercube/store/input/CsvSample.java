@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.primitives.Chars;
 import com.univocity.parsers.csv.CsvParser;
 import com.univocity.parsers.csv.CsvParserSettings;
-import hypercube.store.error.CodedException;
+import hypercube.core.error.CodedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;

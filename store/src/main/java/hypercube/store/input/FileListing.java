@@ -1,10 +1,12 @@
 package hypercube.store.input;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.store.disk.ParallelIo;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -35,6 +38,9 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
 
     /** A glob's first character, escaped or not, or else its leading brackets unless they are negated. */
     private static final Pattern SPELLED_START = Pattern.compile("\\[(?![!^])(?:\\\\.|[^]])*]|\\\\?.");
+
+    /** A short read of a remote file mostly waits for round trips. */
+    private static final int REMOTE_FILES_AT_ONCE = 64;
 
     /** What a client that has uploaded a listing expects the store to find. */
     public record Size(long files, long bytes) {
@@ -73,16 +79,29 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
 
     /** Called once the files have been read: one that has changed since it was listed may have been read in part. */
     public void requireUnchanged() {
-        files.parallelStream().forEach(listed -> {
-            try {
-                FileStatus now = system.getFileStatus(listed.getPath());
-                if (now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime()) {
-                    throw ReadErrorClassifier.changed(listed.getPath());
-                }
-            } catch (IOException failure) {
-                throw ReadErrorClassifier.file(listed.getPath(), failure);
+        readEach(listed -> {
+            FileStatus now = system.getFileStatus(listed.getPath());
+            if (now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime()) {
+                throw ReadErrorClassifier.changed(listed.getPath());
             }
+            return now;
         });
+    }
+
+    /** Reads a little of each file. If several are bad, the first in the listing's order is reported. */
+    <T> List<T> readEach(IOFunction<FileStatus, T> reader) {
+        try {
+            int atOnce = isLocal(system) ? Runtime.getRuntime().availableProcessors() : REMOTE_FILES_AT_ONCE;
+            return ParallelIo.map(files, atOnce, file -> {
+                try {
+                    return reader.apply(file);
+                } catch (IOException failure) {
+                    throw ReadErrorClassifier.file(file.getPath(), failure);
+                }
+            });
+        } catch (IOException interrupted) {
+            throw new UncheckedIOException(interrupted);
+        }
     }
 
     private static FileListing list(String location, FileSystem system, Path path) throws IOException {

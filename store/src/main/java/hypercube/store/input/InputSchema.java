@@ -1,11 +1,13 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -14,6 +16,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
@@ -23,8 +26,16 @@ import org.apache.spark.sql.types.StructType;
  * since a conversion could change a value.
  *
  * @param owner a file or a table, for messages
+ * @param evolves whether this is a table that takes on the new columns and wider types of its files
  */
-public record InputSchema(String owner, StructType schema) {
+public record InputSchema(String owner, StructType schema, boolean evolves) {
+    private static final List<DataType> WHOLE_NUMBERS =
+            List.of(DataTypes.ByteType, DataTypes.ShortType, DataTypes.IntegerType, DataTypes.LongType);
+
+    public InputSchema(String owner, StructType schema) {
+        this(owner, schema, false);
+    }
+
     public InputSchema {
         if (schema.isEmpty()) {
             throw new CodedException(ErrorCode.UNSUPPORTED_INPUT, owner + " has no columns.");
@@ -37,6 +48,48 @@ public record InputSchema(String owner, StructType schema) {
                     "%s has a column named %s, which Spark would replace with row numbers. Rename it."
                             .formatted(owner, reserved));
         }
+    }
+
+    /** The columns that this table has once it has admitted those of a file. */
+    public InputSchema admitting(InputSchema file) {
+        if (!evolves) {
+            return this;
+        }
+        Map<String, StructField> fields = byName(owner, schema);
+        for (StructField theirs : file.schema.fields()) {
+            StructField own = fields.getOrDefault(key(theirs.name()), theirs);
+            DataType type = widens(own.dataType(), theirs.dataType()) ? theirs.dataType() : own.dataType();
+            fields.put(key(own.name()), DataTypes.createStructField(own.name(), type, true));
+        }
+        return new InputSchema(owner, new StructType(fields.values().toArray(StructField[]::new)), true);
+    }
+
+    /** The names of the columns that an earlier schema has in a narrower type. */
+    public List<String> widerThanIn(InputSchema earlier) {
+        return Arrays.stream(earlier.schema.fields())
+                .filter(field -> widens(field.dataType(), typeOf(field.name())))
+                .map(StructField::name)
+                .toList();
+    }
+
+    /** Gives rows the wider types of a table that evolves. */
+    Dataset<Row> widen(Dataset<Row> rows) {
+        Dataset<Row> widened = rows;
+        for (StructField field : rows.schema().fields()) {
+            if (evolves && widens(field.dataType(), typeOf(field.name()))) {
+                widened = widened.withColumn(field.name(), named(field.name()).cast(typeOf(field.name())));
+            }
+        }
+        return widened;
+    }
+
+    /** Whether the second type is another, which has every value of the first, and in which Spark can read the first. */
+    static boolean widens(DataType from, DataType to) {
+        if (from instanceof DecimalType narrow && to instanceof DecimalType wide) {
+            return !narrow.equals(wide) && wide.isWiderThan(narrow);
+        }
+        return WHOLE_NUMBERS.contains(from) && WHOLE_NUMBERS.indexOf(from) < WHOLE_NUMBERS.indexOf(to)
+                || from == DataTypes.FloatType && to == DataTypes.DoubleType;
     }
 
     public void requireIn(InputSchema other) {
@@ -70,6 +123,14 @@ public record InputSchema(String owner, StructType schema) {
     DataType typeOf(String name) {
         StructField field = byName(owner, schema).get(key(name));
         return field == null ? DataTypes.StringType : field.dataType();
+    }
+
+    /** The type that a file's column must be read as. Empty if the table evolves, and lacks it or may take the one wanted. */
+    Optional<DataType> fixedTypeOf(String name, Optional<DataType> wanted) {
+        boolean isFree = evolves
+                && (!has(name)
+                        || wanted.filter(type -> widens(typeOf(name), type)).isPresent());
+        return isFree ? Optional.empty() : Optional.of(typeOf(name));
     }
 
     /** Gives matching rows this order and spelling of their columns, and drops their writer's annotations. */

@@ -1,7 +1,7 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,10 +50,14 @@ public final class LoadInput {
 
         InputSchema columns = table.orElseGet(() -> columnsOf(listings.get(0), parts.get(0)));
         for (int part = 0; part < parts.size(); part++) {
-            columns.requireIn(columnsOf(listings.get(part), parts.get(part)));
+            columns = columns.admitting(columnsOf(listings.get(part), parts.get(part)));
+        }
+        List<Dataset<Row>> widened = parts.stream().map(columns::widen).toList();
+        for (int part = 0; part < parts.size(); part++) {
+            columns.requireIn(columnsOf(listings.get(part), widened.get(part)));
         }
         return new LoadInput(
-                parts.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet, notes);
+                widened.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet, notes);
     }
 
     public Dataset<Row> rows() {

@@ -2,8 +2,8 @@ package hypercube.store.input;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,22 +14,22 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.Footer;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.execution.datasources.DataSourceUtils;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFooterReader;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DayTimeIntervalType;
 import org.apache.spark.sql.types.IntegerType;
@@ -59,29 +59,38 @@ record ParquetFooter(
             ByteBuffer.wrap("PAR1PAR1".getBytes(US_ASCII)).getLong();
     private static final int LEAST_FOOTER_BYTES = 24;
 
-    static ParquetFooter of(FileStatus file, SQLConf settings, Configuration hadoop) {
-        ParquetMetadata footer = read(file, hadoop);
+    static ParquetFooter of(FileStatus file, ParquetToSparkSchemaConverter converter, Configuration hadoop)
+            throws IOException {
+        var input = HadoopInputFile.fromStatus(file, hadoop);
+        try (SeekableInputStream in = input.newStream()) {
+            return of(file, read(input, in), in, converter);
+        }
+    }
+
+    private static ParquetFooter of(
+            FileStatus file, ParquetMetadata footer, SeekableInputStream in, ParquetToSparkSchemaConverter converter)
+            throws IOException {
         MessageType stored = footer.getFileMetaData().getSchema();
         List<ColumnChunkMetaData> chunks = footer.getBlocks().stream()
                 .flatMap(rowGroup -> rowGroup.getColumns().stream())
                 .toList();
-        requireOneFile(file, chunks, hadoop);
+        requireOneFile(file, chunks, in);
         Map<String, ParquetConversion> conversions = conversionsOf(file, stored);
         return new ParquetFooter(
                 file,
-                new InputSchema(file.getPath().toString(), schemaOf(file, footer, settings)),
+                new InputSchema(file.getPath().toString(), schemaOf(file, footer, converter)),
                 conversions,
                 footer.getFileMetaData().getKeyValueMetaData().containsKey(ParquetReadSupport.SPARK_METADATA_KEY()),
                 chunks.stream().anyMatch(chunk -> chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)),
                 stored.getColumns().stream().anyMatch(Int96PrecisionCheck::isInt96),
                 chunks.stream().anyMatch(GzipPageCheck::isGzip),
-                ParquetRowCounts.agreedOn(file, footer, hadoop));
+                ParquetRowCounts.agreedOn(file, footer, in));
     }
 
-    private static ParquetMetadata read(FileStatus file, Configuration hadoop) {
+    private static ParquetMetadata read(HadoopInputFile file, SeekableInputStream in) {
         try {
-            return ParquetFooterReader.readFooter(
-                    HadoopInputFile.fromStatus(file, hadoop), ParquetMetadataConverter.NO_FILTER);
+            var options = HadoopReadOptions.builder(file.getConfiguration(), file.getPath());
+            return ParquetFileReader.readFooter(file, options.build(), in);
         } catch (IOException | RuntimeException failure) {
             if (String.valueOf(failure.getMessage()).contains("is not a Parquet file")) {
                 throw new CodedException(
@@ -97,37 +106,31 @@ record ParquetFooter(
      * Files that were joined end to end look like the last of them. The others then lie within as many bytes as its
      * columns leave over, and the first ends with the length of its footer and Parquet's mark, which the next repeats.
      */
-    private static void requireOneFile(FileStatus file, List<ColumnChunkMetaData> chunks, Configuration hadoop) {
+    private static void requireOneFile(FileStatus file, List<ColumnChunkMetaData> chunks, SeekableInputStream whole)
+            throws IOException {
         long spareBytes = file.getLen()
                 - chunks.stream().mapToLong(ColumnChunkMetaData::getTotalSize).sum();
-        try (var in =
-                new BufferedInputStream(HadoopInputFile.fromStatus(file, hadoop).newStream())) {
-            long lastEight = 0;
-            int fourBefore = 0;
-            for (long at = 0; at < Math.min(spareBytes, file.getLen()); at++) {
-                fourBefore = fourBefore << 8 | (int) (lastEight >>> 56);
-                lastEight = lastEight << 8 | in.read();
-                int footerBytes = Integer.reverseBytes(fourBefore);
-                if (lastEight == TWO_MARKS && footerBytes >= LEAST_FOOTER_BYTES && footerBytes < at) {
-                    throw new CodedException(
-                            ErrorCode.CORRUPT_FILE,
-                            file.getPath() + " is several Parquet files, joined end to end. Load them from a folder.");
-                }
+        whole.seek(0);
+        var in = new BufferedInputStream(whole);
+        long lastEight = 0;
+        int fourBefore = 0;
+        for (long at = 0; at < Math.min(spareBytes, file.getLen()); at++) {
+            fourBefore = fourBefore << 8 | (int) (lastEight >>> 56);
+            lastEight = lastEight << 8 | in.read();
+            int footerBytes = Integer.reverseBytes(fourBefore);
+            if (lastEight == TWO_MARKS && footerBytes >= LEAST_FOOTER_BYTES && footerBytes < at) {
+                throw new CodedException(
+                        ErrorCode.CORRUPT_FILE,
+                        file.getPath() + " is several Parquet files, joined end to end. Load them from a folder.");
             }
-        } catch (IOException failure) {
-            throw ReadErrorClassifier.file(file.getPath(), failure);
         }
     }
 
-    private static StructType schemaOf(FileStatus file, ParquetMetadata footer, SQLConf settings) {
+    private static StructType schemaOf(
+            FileStatus file, ParquetMetadata footer, ParquetToSparkSchemaConverter converter) {
         MessageType bare = withoutConvertedTypes(footer.getFileMetaData().getSchema());
         var notes = new ParquetMetadata(
                 new FileMetaData(bare, footer.getFileMetaData().getKeyValueMetaData(), null, null, null), List.of());
-        SQLConf reading = settings.clone();
-        // This annotation marks a column without a type or a value, which Spark then reads as VOID.
-        reading.setConfString(
-                SQLConf.PARQUET_READER_RESPECT_UNKNOWN_TYPE_ANNOTATION().key(), "true");
-        var converter = new ParquetToSparkSchemaConverter(reading);
         try {
             StructType noted = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), notes), converter);
             StructType schema = NestedTypes.merge(converter.convert(bare), noted, ParquetFooter::refined);

@@ -6,8 +6,8 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.apache.spark.sql.functions.input_file_name;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.table.ReaderSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +34,7 @@ import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -130,10 +131,12 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
 
     private static List<ParquetInput> scansOf(
             SparkSession spark, FileListing listing, Function<String, DataType> folderTypes, Configuration hadoop) {
-        SQLConf settings = spark.sessionState().conf();
-        List<ParquetFooter> footers = listing.files().parallelStream()
-                .map(file -> ParquetFooter.of(file, settings, hadoop))
-                .toList();
+        SQLConf settings = spark.sessionState().conf().clone();
+        // This annotation marks a column without a type or a value, which Spark then reads as VOID.
+        settings.setConfString(
+                SQLConf.PARQUET_READER_RESPECT_UNKNOWN_TYPE_ANNOTATION().key(), "true");
+        var converter = new ParquetToSparkSchemaConverter(settings);
+        List<ParquetFooter> footers = listing.readEach(file -> ParquetFooter.of(file, converter, hadoop));
         ListedFileIndex index = index(listing, footers.get(0).columns(), folderTypes);
         checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasGzip), hadoop, GzipPageCheck::run);
         checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasInt96), hadoop, Int96PrecisionCheck::run);

@@ -1,19 +1,19 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.statistics.SizeStatistics;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -27,7 +27,7 @@ final class ParquetRowCounts {
     private ParquetRowCounts() {}
 
     /** The number of the file's rows. A footer that contradicts itself is refused. */
-    static long agreedOn(FileStatus file, ParquetMetadata footer, Configuration hadoop) {
+    static long agreedOn(FileStatus file, ParquetMetadata footer, SeekableInputStream in) {
         long rows = 0;
         Set<Long> starts = new HashSet<>();
         for (BlockMetaData rowGroup : footer.getBlocks()) {
@@ -40,7 +40,7 @@ final class ParquetRowCounts {
                 }
             }
         }
-        long total = totalOf(file, hadoop);
+        long total = totalOf(file, in);
         if (total != rows) {
             throw damaged(file, "it counts %,d rows, and its row groups count %,d".formatted(total, rows));
         }
@@ -70,10 +70,10 @@ final class ParquetRowCounts {
     }
 
     /** Parquet's reader drops the file's own count when it converts the footer. */
-    private static long totalOf(FileStatus file, Configuration hadoop) {
-        try (FSDataInputStream in = file.getPath().getFileSystem(hadoop).open(file.getPath())) {
+    private static long totalOf(FileStatus file, SeekableInputStream in) {
+        try {
             in.seek(file.getLen() - TAIL_BYTES);
-            in.seek(file.getLen() - TAIL_BYTES - Integer.reverseBytes(in.readInt()));
+            in.seek(file.getLen() - TAIL_BYTES - BytesUtils.readIntLittleEndian(in));
             return Util.readFileMetaData(new BufferedInputStream(in), true).getNum_rows();
         } catch (IOException | RuntimeException failure) {
             throw ReadErrorClassifier.file(file.getPath(), failure);

@@ -1,7 +1,7 @@
 package hypercube.store.input;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;

@@ -1,8 +1,8 @@
 package hypercube.store.table;
 
+import hypercube.core.error.CodedException;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
-import hypercube.store.error.CodedException;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;

@@ -41,10 +41,15 @@ public record ColumnBounds(Map<String, Span> columns) implements Serializable {
             DataTypes.IntegerType,
             DataTypes.LongType);
 
-    record Span(long least, long greatest) implements Serializable {
+    public record Span(long least, long greatest) implements Serializable {
         Span union(Span other) {
             return new Span(Math.min(least, other.least), Math.max(greatest, other.greatest));
         }
+    }
+
+    /** For a column that has one value throughout a file. */
+    public static ColumnBounds constant(String column, long value) {
+        return new ColumnBounds(Map.of(column, new Span(value, value)));
     }
 
     static ColumnBounds of(List<BlockMetaData> rowGroups, StructType schema) {
@@ -79,6 +84,14 @@ public record ColumnBounds(Map<String, Span> columns) implements Serializable {
             });
         }
         return new ColumnBounds(columns);
+    }
+
+    /** Of two files together. A column that either has no bounds for has none. */
+    public ColumnBounds union(ColumnBounds other) {
+        Map<String, Span> both = new HashMap<>(columns);
+        both.keySet().retainAll(other.columns.keySet());
+        both.replaceAll((name, span) -> span.union(other.columns.get(name)));
+        return new ColumnBounds(both);
     }
 
     Metrics toIceberg(long rows, Schema schema) {

@@ -1,25 +1,19 @@
 package hypercube.store.table;
 
-import com.google.common.base.Throwables;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
+import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.version.LoadTransaction;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.spark.sql.types.StructType;
@@ -57,13 +51,13 @@ public final class DataFileVerifier {
                 unverified.add(file);
             }
         }
-        inParallel(unverified, this::verify);
+        ParallelIo.forEach(unverified, MOST_THREADS, this::verify);
     }
 
     /** Checksums for files that have none. A file that is lost or seen to be damaged gets none, so it can be restored. */
     Map<String, FileChecksum> establish(List<SnapshotContents.File> files, StructType schema) throws IOException {
         Map<String, FileChecksum> established = new ConcurrentHashMap<>();
-        inParallel(files, file -> {
+        ParallelIo.forEach(files, MOST_THREADS, file -> {
             try {
                 FileChecksum checksum = checksums.establish(file.name(), file.bytes());
                 if (checksum.adopted()) {
@@ -106,41 +100,5 @@ public final class DataFileVerifier {
                 "The file %s is damaged or lost: %s. Restore it, or load its table again."
                         .formatted(disk.path(file.name()), damage.getMessage()),
                 damage);
-    }
-
-    private static void inParallel(List<SnapshotContents.File> files, IOConsumer<SnapshotContents.File> action)
-            throws IOException {
-        ExecutorService threads = Executors.newFixedThreadPool(MOST_THREADS);
-        List<Future<?>> outcomes = new ArrayList<>();
-        try {
-            for (SnapshotContents.File file : files) {
-                outcomes.add(threads.submit(() -> {
-                    action.accept(file);
-                    return null;
-                }));
-            }
-            for (Future<?> outcome : outcomes) {
-                outcome.get();
-            }
-        } catch (ExecutionException failure) {
-            Throwables.throwIfUnchecked(failure.getCause());
-            throw (IOException) failure.getCause();
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while files were being verified");
-        } finally {
-            outcomes.forEach(outcome -> outcome.cancel(false));
-            threads.shutdown();
-            awaitEnd(threads);
-        }
-    }
-
-    /** A verification may be writing a checksum file, and must not outlive its caller unless that is interrupted. */
-    private static void awaitEnd(ExecutorService threads) {
-        try {
-            threads.awaitTermination(1, TimeUnit.MINUTES);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-        }
     }
 }

@@ -1,119 +1,92 @@
 package hypercube.store.table;
 
-import hypercube.store.disk.DiskChecksums;
-import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
-import org.apache.commons.io.output.TeeOutputStream;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FSDataOutputStream;
+import java.util.Map;
 import org.apache.hadoop.mapreduce.Job;
-import org.apache.parquet.column.ParquetProperties.WriterVersion;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.spark.api.java.function.FlatMapFunction;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.types.PhysicalDataType;
-import org.apache.spark.sql.catalyst.types.PhysicalLongType;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
 import org.apache.spark.sql.internal.SQLConf;
-import org.apache.spark.sql.types.DecimalType;
-import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.collection.immutable.Map$;
 
 /**
- * The task that writes one partition of a load as synced Parquet files. Every attempt picks new names, and only the
+ * Writes a partition of a load or a statement as synced Parquet files. Every attempt picks new names, and only the
  * attempt that Spark accepts reports its files, so there is nothing to commit or rename.
  */
 public record DataFileWriter(
-        Broadcast<SerializableConfiguration> hadoop, String root, String folder, StructType schema, int rowGroupRows)
-        implements FlatMapFunction<Iterator<InternalRow>, SnapshotContents.File> {
-    /** Within one HDFS block, so that a whole file is on each machine that has its start. */
-    private static final long FILE_BYTES = 120 << 20;
+        Broadcast<SerializableConfiguration> hadoop,
+        String root,
+        String folder,
+        StructType schema,
+        int rowGroupRows,
+        long mostBytes)
+        implements DataWriterFactory {
+    /** What makes values come back exactly, whatever the caller's session says. */
+    public static final Map<String, String> SETTINGS = Map.of(
+            "spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS",
+            "spark.sql.parquet.datetimeRebaseModeInWrite", "CORRECTED",
+            "spark.sql.parquet.fieldId.write.enabled", "false",
+            "spark.sql.parquet.writeLegacyFormat", "false");
 
-    private static final long ROW_GROUP_BYTES = 32 << 20;
+    /** A small table gets small row groups, so that its scans still split evenly. */
+    public static DataFileWriter of(
+            SparkSession spark, StructType schema, long inputBytes, StoreDisk disk, String folder) throws IOException {
+        SQLConf settings = spark.sessionState().conf().clone();
+        SETTINGS.forEach(settings::setConfString);
+        Job job = Job.getInstance(spark.sessionState().newHadoopConf());
+        ParquetUtils.prepareWrite(settings, job, schema, new ParquetOptions(Map$.MODULE$.empty(), settings));
+        var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), job.getConfiguration());
+        int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 16, inputBytes >> 13));
+        return new DataFileWriter(hadoop, disk.root().toString(), folder, schema, rowGroupRows, Long.MAX_VALUE);
+    }
 
-    /** Writes the rows on the executors. A small table gets small row groups, so that its scans still split evenly. */
+    /** Writes the rows on the executors. */
     public static SnapshotContents write(Dataset<Row> rows, long inputBytes, StoreDisk disk, String folder)
             throws IOException {
         var spark = rows.queryExecution().sparkSession();
-        SQLConf settings = spark.sessionState().conf();
-        Job job = Job.getInstance(spark.sessionState().newHadoopConf());
-        ParquetUtils.prepareWrite(settings, job, rows.schema(), new ParquetOptions(Map$.MODULE$.empty(), settings));
-        var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), job.getConfiguration());
-        int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 16, inputBytes >> 13));
+        DataFileWriter writer = of(spark, rows.schema(), inputBytes, disk, folder);
         List<SnapshotContents.File> files = rows.queryExecution()
                 .toRdd()
                 .toJavaRDD()
-                .mapPartitions(new DataFileWriter(hadoop, disk.root().toString(), folder, rows.schema(), rowGroupRows))
+                .mapPartitions(writer::writeAll)
                 .collect();
         return new SnapshotContents(rows.schema(), List.copyOf(files));
     }
 
+    /** The files that the accepted attempts have reported. */
+    public static List<SnapshotContents.File> filesIn(WriterCommitMessage[] messages) {
+        return Arrays.stream(messages)
+                .flatMap(message -> ((RollingFileWriter.Written) message).files().stream())
+                .toList();
+    }
+
+    /** The same, but a task fails once it has written more than so many bytes. */
+    public DataFileWriter limitedTo(long bytes) {
+        return new DataFileWriter(hadoop, root, folder, schema, rowGroupRows, bytes);
+    }
+
     @Override
-    public Iterator<SnapshotContents.File> call(Iterator<InternalRow> rows) {
-        Configuration configuration = new Configuration(hadoop.value().value());
-        StoreDisk disk = StoreDisk.at(root, configuration);
-        List<SnapshotContents.File> files = new ArrayList<>();
-        try {
-            while (rows.hasNext()) {
-                files.add(writeFile(rows, disk, configuration));
-            }
-        } catch (IOException failure) {
-            throw disk.unavailable(failure);
-        }
-        return files.iterator();
+    public DataWriter<InternalRow> createWriter(int partition, long task) {
+        return new RollingFileWriter(this);
     }
 
-    private SnapshotContents.File writeFile(Iterator<InternalRow> rows, StoreDisk disk, Configuration configuration)
-            throws IOException {
-        String name = folder + "/" + UUID.randomUUID() + ".parquet";
-        var whole = new FileChecksum.Sink();
-        long count = 0;
-        long bytes;
-        List<BlockMetaData> rowGroups;
-        try (var out = new FSDataOutputStream(new TeeOutputStream(disk.create(name), whole), null)) {
-            ParquetWriter<InternalRow> writer = open(out, configuration);
-            try (writer) {
-                do {
-                    writer.write(rows.next());
-                } while ((++count % 1024 != 0 || writer.getDataSize() < FILE_BYTES) && rows.hasNext());
-            }
-            rowGroups = writer.getFooter().getBlocks();
-            bytes = out.getPos();
+    private Iterator<SnapshotContents.File> writeAll(Iterator<InternalRow> rows) {
+        try (var writer = new RollingFileWriter(this)) {
+            rows.forEachRemaining(writer::write);
+            return writer.commit().files().iterator();
         }
-        List<Long> starts =
-                rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
-        FileChecksum checksum =
-                whole.checksum().takenFrom(DiskChecksums.of(disk).identity(name));
-        return new SnapshotContents.File(name, count, bytes, starts, ColumnBounds.of(rowGroups, schema), checksum);
-    }
-
-    /** Keys and times seldom repeat: a dictionary for them would be built only to be dropped, and deltas pack them. */
-    private ParquetWriter<InternalRow> open(FSDataOutputStream out, Configuration configuration) throws IOException {
-        var builder = new RowWriterBuilder(out)
-                .withConf(configuration)
-                .withCompressionCodec(CompressionCodecName.SNAPPY)
-                .withWriterVersion(WriterVersion.PARQUET_2_0)
-                .withRowGroupSize(ROW_GROUP_BYTES)
-                .withRowGroupRowCountLimit(rowGroupRows);
-        for (StructField column : schema.fields()) {
-            if (PhysicalDataType.apply(column.dataType()) instanceof PhysicalLongType
-                    || DecimalType.is64BitDecimalType(column.dataType())) {
-                builder.withDictionaryEncoding(column.name(), false);
-            }
-        }
-        return builder.build();
     }
 }

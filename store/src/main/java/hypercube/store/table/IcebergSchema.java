@@ -4,8 +4,8 @@ import static org.apache.spark.sql.types.DataTypes.BinaryType;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.SparkSchemaUtil;
@@ -21,12 +21,17 @@ import org.apache.spark.sql.types.VariantType;
 import org.apache.spark.sql.types.YearMonthIntervalType;
 
 /** A table's columns as other Iceberg readers see them. A type that Iceberg lacks appears as Parquet stores it. */
-final class IcebergSchema {
+public final class IcebergSchema {
     private IcebergSchema() {}
 
-    static Schema of(StructType schema) {
+    public static Schema of(StructType schema) {
         try {
             return SparkSchemaUtil.convert((StructType) stored(schema));
+        } catch (UnsupportedOperationException unknown) {
+            throw new CodedException(
+                    ErrorCode.UNSUPPORTED_INPUT,
+                    "A table cannot have such a column, so cast it. " + unknown.getMessage(),
+                    unknown);
         } catch (ValidationException ambiguous) {
             throw new CodedException(
                     ErrorCode.UNSUPPORTED_INPUT,

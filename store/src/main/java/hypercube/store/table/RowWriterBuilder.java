@@ -10,7 +10,12 @@ import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.types.PhysicalDataType;
+import org.apache.spark.sql.catalyst.types.PhysicalLongType;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 
 /** Builds a Parquet writer of Spark's rows, whose schema is given in the configuration. */
 public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, RowWriterBuilder> {
@@ -23,6 +28,17 @@ public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, R
         } catch (IllegalAccessException forbidden) {
             throw new IllegalStateException(forbidden);
         }
+    }
+
+    /** Keys, times and amounts seldom repeat, so a dictionary for them would be built only to be dropped. */
+    public RowWriterBuilder withoutDictionariesForLongs(StructType schema) {
+        for (StructField column : schema.fields()) {
+            if (PhysicalDataType.apply(column.dataType()) instanceof PhysicalLongType
+                    || DecimalType.is64BitDecimalType(column.dataType())) {
+                withDictionaryEncoding(column.name(), false);
+            }
+        }
+        return this;
     }
 
     @Override

@@ -4,21 +4,44 @@ import hypercube.store.disk.FileChecksum;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.types.StructType;
 
 /** What a snapshot consists of. */
-public record SnapshotContents(StructType schema, List<File> files) {
+public record SnapshotContents(StructType schema, List<File> files, TableTraits traits) {
+    public SnapshotContents(StructType schema, List<File> files) {
+        this(schema, files, TableTraits.NONE);
+    }
+
     /**
      * A Parquet file.
      *
      * @param name relative to the store's folder
      * @param rowGroups the offset of each row group: the places where a scan can be split
+     * @param version the one that added all of its rows, though a later one may have written the file
      */
     public record File(
-            String name, long rows, long bytes, List<Long> rowGroups, ColumnBounds bounds, FileChecksum checksum)
-            implements Serializable {}
+            String name,
+            long rows,
+            long bytes,
+            List<Long> rowGroups,
+            ColumnBounds bounds,
+            FileChecksum checksum,
+            long version)
+            implements Serializable {
+        /** In place of a version that is not recorded: that of the load in whose folder the file lies. */
+        public static final long OF_ITS_LOAD = 0;
+
+        public String load() {
+            return name.split("/")[1];
+        }
+
+        File addedIn(long number) {
+            return new File(name, rows, bytes, rowGroups, bounds, checksum, number);
+        }
+    }
 
     public long rows() {
         return files.stream().mapToLong(File::rows).sum();
@@ -31,8 +54,41 @@ public record SnapshotContents(StructType schema, List<File> files) {
                 .collect(Collectors.toMap(File::name, File::checksum));
     }
 
-    public SnapshotContents followedBy(SnapshotContents appended) {
-        return new SnapshotContents(
-                schema, Stream.concat(files.stream(), appended.files.stream()).toList());
+    /** The versions that are recorded, by the files' names. */
+    Map<String, Long> versions() {
+        return files.stream()
+                .filter(file -> file.version != File.OF_ITS_LOAD)
+                .collect(Collectors.toMap(File::name, File::version));
+    }
+
+    public Set<String> fileNames() {
+        return files.stream().map(File::name).collect(Collectors.toSet());
+    }
+
+    public long bytes() {
+        return files.stream().mapToLong(File::bytes).sum();
+    }
+
+    /** Records the version for the rows that this load adds. */
+    public SnapshotContents publishedAs(String load, long number) {
+        return with(files.stream()
+                .map(file -> file.version == File.OF_ITS_LOAD && file.load().equals(load) ? file.addedIn(number) : file)
+                .toList());
+    }
+
+    public SnapshotContents without(Set<String> names) {
+        return with(files.stream().filter(file -> !names.contains(file.name)).toList());
+    }
+
+    public SnapshotContents followedBy(List<File> appended) {
+        return with(Stream.concat(files.stream(), appended.stream()).toList());
+    }
+
+    public SnapshotContents with(TableTraits others) {
+        return new SnapshotContents(schema, files, others);
+    }
+
+    private SnapshotContents with(List<File> others) {
+        return new SnapshotContents(schema, others, traits);
     }
 }

@@ -2,11 +2,13 @@ package hypercube.store.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
@@ -15,11 +17,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.collections4.map.LRUMap;
 import org.apache.hadoop.fs.ChecksumException;
@@ -51,6 +52,11 @@ public final class SnapshotMetadata {
     /** Iceberg has no TINYINT, SMALLINT or intervals, so the exact schema rides along. */
     private static final String SPARK_SCHEMA = "hypercube.spark-schema";
 
+    /** For each data file's name, the version that added its rows. */
+    private static final String FILE_VERSIONS = "hypercube.file-versions";
+
+    private static final String TRAITS = "hypercube.traits";
+    private static final ObjectMapper JSON = new ObjectMapper();
     private static final int CACHED_SNAPSHOTS = 256;
     private static final int CACHED_FOLDERS = 4096;
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotMetadata.class);
@@ -84,7 +90,11 @@ public final class SnapshotMetadata {
                                 TableProperties.FORMAT_VERSION,
                                 "2",
                                 SPARK_SCHEMA,
-                                table.schema().json())));
+                                table.schema().json(),
+                                FILE_VERSIONS,
+                                JSON.writeValueAsString(table.versions()),
+                                TRAITS,
+                                JSON.writeValueAsString(table.traits()))));
         BaseTable iceberg = new BaseTable(head, folder);
         iceberg.updateProperties()
                 .set(
@@ -98,7 +108,7 @@ public final class SnapshotMetadata {
         } catch (UncheckedIOException failure) {
             throw failure.getCause();
         }
-        Snapshot snapshot = new Snapshot(folder + "/" + UUID.randomUUID() + ".metadata.json", table.rows());
+        Snapshot snapshot = Snapshot.in(folder, table.rows(), table.traits().shared());
         byte[] json = TableMetadataParser.toJson(head.current()).getBytes(UTF_8);
         var unsealed = new StoredSnapshot(snapshot.metadata(), json, false, io.seen(), table);
         disk.write(snapshot.metadata(), unsealed.sealedWith(table.checksums()));
@@ -130,11 +140,16 @@ public final class SnapshotMetadata {
 
     /** Every file that a snapshot needs, its metadata included. */
     public Set<String> filesOf(Snapshot snapshot) throws IOException {
+        return checksumsOf(snapshot).keySet();
+    }
+
+    /** The same files, each with the checksum that a copy of it must have, as far as that is known. */
+    public Map<String, FileChecksum> checksumsOf(Snapshot snapshot) throws IOException {
         StoredSnapshot stored = readStored(snapshot);
-        Set<String> names = new HashSet<>(stored.lists().keySet());
-        names.add(stored.name());
-        stored.contents().files().forEach(file -> names.add(file.name()));
-        return names;
+        Map<String, FileChecksum> files = new HashMap<>(stored.lists());
+        files.put(stored.name(), FileChecksum.of(stored.json()));
+        stored.contents().files().forEach(file -> files.put(file.name(), file.checksum()));
+        return files;
     }
 
     /**
@@ -154,6 +169,11 @@ public final class SnapshotMetadata {
             isMigrationDue.set(true);
             return false;
         }
+    }
+
+    /** The version that added the rows of a published file. */
+    public long versionOf(SnapshotContents.File file) throws IOException {
+        return file.version() == SnapshotContents.File.OF_ITS_LOAD ? history.numberOf(file.load()) : file.version();
     }
 
     public DataFileVerifier verifier() {
@@ -182,14 +202,19 @@ public final class SnapshotMetadata {
             Map<String, FileChecksum> seal = SnapshotSeal.read(snapshot.metadata(), json);
             var io = new DiskFileIO(disk, seal);
             TableMetadata metadata = TableMetadataParser.fromJson(new String(json, UTF_8));
+            Map<String, Long> versions =
+                    JSON.readValue(metadata.property(FILE_VERSIONS, "{}"), new TypeReference<>() {});
             List<SnapshotContents.File> files = new ArrayList<>();
             for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io)) {
                 try (var entries = ManifestFiles.read(manifest, io, metadata.specsById())) {
-                    entries.forEach(entry -> files.add(file(entry, metadata.schema(), seal)));
+                    entries.forEach(entry -> files.add(file(entry, metadata.schema(), seal, versions)));
                 }
             }
-            SnapshotContents table =
-                    new SnapshotContents((StructType) DataType.fromJson(metadata.property(SPARK_SCHEMA, "")), files);
+            String traits = metadata.property(TRAITS, null);
+            SnapshotContents table = new SnapshotContents(
+                    (StructType) DataType.fromJson(metadata.property(SPARK_SCHEMA, "")),
+                    files,
+                    traits == null ? TableTraits.NONE : JSON.readValue(traits, TableTraits.class));
             if (table.rows() != snapshot.rows()) {
                 throw new IllegalStateException("it lists %d rows, not %d".formatted(table.rows(), snapshot.rows()));
             }
@@ -239,7 +264,8 @@ public final class SnapshotMetadata {
                 .build();
     }
 
-    private static SnapshotContents.File file(DataFile entry, Schema schema, Map<String, FileChecksum> seal) {
+    private static SnapshotContents.File file(
+            DataFile entry, Schema schema, Map<String, FileChecksum> seal, Map<String, Long> versions) {
         String name = DiskFileIO.nameOf(entry.location());
         return new SnapshotContents.File(
                 name,
@@ -247,6 +273,7 @@ public final class SnapshotMetadata {
                 entry.fileSizeInBytes(),
                 List.copyOf(entry.splitOffsets()),
                 ColumnBounds.of(entry, schema),
-                seal.getOrDefault(name, FileChecksum.UNKNOWN));
+                seal.getOrDefault(name, FileChecksum.UNKNOWN),
+                versions.getOrDefault(name, SnapshotContents.File.OF_ITS_LOAD));
     }
 }

@@ -48,7 +48,7 @@ final class SnapshotSeal {
             }
             return JSON.readValue(properties.path(FILES).asText(), new TypeReference<>() {});
         } catch (IOException malformed) {
-            throw new UncheckedIOException(malformed);
+            throw new UncheckedIOException("it is cut short, or is not JSON", malformed);
         }
     }
 

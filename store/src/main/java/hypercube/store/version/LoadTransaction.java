@@ -1,9 +1,10 @@
 package hypercube.store.version;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,8 @@ public final class LoadTransaction implements AutoCloseable {
     public static final String DATA = "data";
     private static final String DRAFTS = "drafts";
     private static final String LOADING = "loading-";
+    private static final String BORROWS = "borrows-";
+    private static final String RESTORES = "restores";
     private static final Logger LOG = LoggerFactory.getLogger(LoadTransaction.class);
 
     private final StoreDisk disk;
@@ -60,6 +63,45 @@ public final class LoadTransaction implements AutoCloseable {
             disk.delete(DRAFTS + "/" + id);
         }
         return !dead.isEmpty();
+    }
+
+    /** The older versions whose files an open transaction may yet publish again. */
+    public static List<LoadVersion> borrowed(StoreDisk disk, VersionHistory history) throws IOException {
+        List<LoadVersion> versions = new ArrayList<>();
+        for (String id : open(disk)) {
+            for (StoreDisk.Entry entry : disk.list(DRAFTS + "/" + id)) {
+                if (entry.name().startsWith(BORROWS)) {
+                    versions.add(history.manifest(Long.parseLong(entry.name().substring(BORROWS.length()))));
+                }
+            }
+        }
+        return versions;
+    }
+
+    /**
+     * Keeps a version's files for as long as this transaction may publish, and fails if it has expired. A pin would not
+     * do, since it can lapse while the right to publish does not.
+     */
+    public void borrowFrom(long version) throws IOException {
+        disk.write(DRAFTS + "/" + id + "/" + BORROWS + version, new byte[0]);
+        history.readable(version);
+    }
+
+    /** Whether an open transaction is writing files outside its own folder, so that none may be collected. */
+    public static boolean isAnyRestoring(StoreDisk disk, Set<String> open) throws IOException {
+        for (String id : open) {
+            if (disk.exists(DRAFTS + "/" + id + "/" + RESTORES)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Makes this the transaction of a restore. Returns a folder that lasts for as long as its right to publish. */
+    public String beginRestore() throws IOException {
+        String folder = DRAFTS + "/" + id + "/" + RESTORES;
+        disk.makeFolder(folder);
+        return folder;
     }
 
     public String id() {

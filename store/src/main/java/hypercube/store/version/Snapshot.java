@@ -1,5 +1,6 @@
 package hypercube.store.version;
 
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
@@ -9,6 +10,17 @@ import java.util.regex.Pattern;
  */
 public record Snapshot(String metadata, long rows) {
     private static final Pattern IN_A_LOAD = Pattern.compile("data/[\\w-]+/[\\w-]+\\.metadata\\.json");
+
+    private static final String SHARED = "-shared.metadata.json";
+
+    /** A new one in a load's folder. Its name tells whether it is shared, so that listing tables reads no metadata. */
+    public static Snapshot in(String folder, long rows, boolean shared) {
+        return new Snapshot(folder + "/" + UUID.randomUUID() + (shared ? SHARED : ".metadata.json"), rows);
+    }
+
+    public boolean sharedWithAll() {
+        return metadata.endsWith(SHARED);
+    }
 
     public Snapshot {
         if (!IN_A_LOAD.matcher(metadata).matches() || rows < 0) {

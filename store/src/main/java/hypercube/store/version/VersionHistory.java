@@ -1,8 +1,8 @@
 package hypercube.store.version;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,11 +21,12 @@ import java.util.stream.Collectors;
  * shows in the newest manifest's time.
  */
 public final class VersionHistory {
-    static final String VERSIONS = "versions";
-    private static final String EXPIRED = "expired";
+    public static final String VERSIONS = "versions";
+    public static final String EXPIRED = "expired";
 
     private final StoreDisk disk;
     private final Map<Long, LoadVersion> manifests = new ConcurrentHashMap<>();
+    private final Map<String, Long> numbers = new ConcurrentHashMap<>();
     private final AtomicReference<SeenManifest> newestSeen = new AtomicReference<>(SeenManifest.NONE);
 
     private record SeenManifest(long number, Optional<Instant> modified) {
@@ -114,8 +115,23 @@ public final class VersionHistory {
         return Optional.empty();
     }
 
+    /** The number of the version, expired or not, that a load has published. */
+    public long numberOf(String load) throws IOException {
+        Long known = numbers.get(load);
+        if (known != null) {
+            return known;
+        }
+        for (long number = latest(); number > 0; number--) {
+            if (manifest(number).load().equals(load)) {
+                return number;
+            }
+        }
+        throw new CodedException(
+                ErrorCode.CORRUPT_STORE, "No version has the load %s, whose files are in use.".formatted(load));
+    }
+
     /** Any version that is known to have been published. */
-    LoadVersion manifest(long number) throws IOException {
+    public LoadVersion manifest(long number) throws IOException {
         LoadVersion version = manifests.get(number);
         if (version == null) {
             version = VersionManifest.decode(disk.read(manifestOf(number)))
@@ -124,6 +140,7 @@ public final class VersionHistory {
                             ErrorCode.CORRUPT_STORE,
                             "%s is damaged; restore it from a backup.".formatted(disk.path(manifestOf(number)))));
             manifests.put(number, version);
+            numbers.put(version.load(), number);
         }
         return version;
     }
@@ -134,7 +151,7 @@ public final class VersionHistory {
         disk.sync(EXPIRED);
     }
 
-    static String manifestOf(long number) {
+    public static String manifestOf(long number) {
         return VERSIONS + "/" + number;
     }
 

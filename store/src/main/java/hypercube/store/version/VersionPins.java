@@ -1,7 +1,7 @@
 package hypercube.store.version;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -67,6 +67,7 @@ class SplitPlannerTest {
                 rowGroups * groupBytes + 100,
                 starts,
                 new ColumnBounds(Map.of()),
-                FileChecksum.UNKNOWN);
+                FileChecksum.UNKNOWN,
+                1);
     }
 }

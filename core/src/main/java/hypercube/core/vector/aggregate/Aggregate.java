@@ -89,6 +89,11 @@ public sealed interface Aggregate extends Serializable {
         }
     }
 
+    /** One that the host computes, and no window can. */
+    non-sealed interface Hosted extends Aggregate {
+        Accumulator newAccumulator();
+    }
+
     /** An aggregate of only those rows of a group in which a boolean column is true. */
     record Filtered(Aggregate aggregate, int condition) implements Aggregate {
         @Override

@@ -2,19 +2,24 @@ package hypercube.core.vector.aggregate;
 
 import hypercube.core.vector.Operator;
 import hypercube.core.vector.OperatorContext;
+import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
 import hypercube.core.vector.keys.KeyColumns;
 import hypercube.core.vector.keys.SegmentedOperator;
+import hypercube.core.vector.stream.ThinningOperator;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A GROUP BY, or without aggregates a DISTINCT. Its result has the keys and then each aggregate's columns, with the
  * groups in the order of their first rows. Without keys there is one group, even for no rows.
  */
 public record Aggregation(List<ValueKind> inputKinds, int[] keys, List<Aggregate> aggregates) implements Serializable {
+    private static final int[] OWN_GROUPS =
+            IntStream.range(0, RowBatch.MOST_ROWS).toArray();
 
     public List<ValueKind> resultKinds() {
         var kinds = new ArrayList<>(keyColumns().kinds());
@@ -41,6 +46,21 @@ public record Aggregation(List<ValueKind> inputKinds, int[] keys, List<Aggregate
                 segment -> allClustered
                         ? new ClusteredAggregateOperator(segment, this, context)
                         : new HashAggregateOperator(segment, this, 0, context));
+    }
+
+    /** The same for a phase whose result is aggregated again. It may give a group in several parts. */
+    public Operator openPartial(Operator input, int[] clusteredKeys, OperatorContext context) {
+        return keys.length == 0 || clusteredKeys.length > 0
+                ? open(input, clusteredKeys, context)
+                : new ThinningOperator(
+                        input, rows -> new HashAggregateOperator(rows, this, 0, context), this::groupOfEach);
+    }
+
+    private RowBatch groupOfEach(RowBatch batch) {
+        var states = new GroupStates(aggregates, inputKinds);
+        states.makeRoomFor(batch.size());
+        states.add(batch, OWN_GROUPS);
+        return RowBatch.of(batch.size(), keyColumns().values(batch)).beside(states.results(0, batch.size()));
     }
 
     KeyColumns keyColumns() {

@@ -9,6 +9,8 @@ import hypercube.core.vector.spill.RowBuffer;
 
 /** Aggregates one segment of an input that has each group's rows together. Its groups are too few to reserve memory. */
 final class ClusteredAggregateOperator implements Operator {
+    private static final int[] THE_ONE_GROUP = new int[RowBatch.MOST_ROWS];
+
     private final Operator input;
     private final KeyColumns keyColumns;
     private final OperatorContext context;
@@ -45,7 +47,11 @@ final class ClusteredAggregateOperator implements Operator {
         var changes = new KeyChanges(keyColumns);
         for (RowBatch batch = input.next(); batch != null; batch = input.next()) {
             context.checkCancelled().run();
-            add(batch, changes.next(batch));
+            if (keys.size() == 1 && keyColumns.kinds().isEmpty()) {
+                states.add(batch, THE_ONE_GROUP);
+            } else {
+                add(batch, changes.next(batch));
+            }
         }
         if (keys.size() == 0 && keyColumns.kinds().isEmpty()) {
             keys.add(RowBatch.of(1));

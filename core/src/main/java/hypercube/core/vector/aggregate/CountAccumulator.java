@@ -23,6 +23,9 @@ final class CountAccumulator implements Accumulator {
     public void add(RowBatch batch, int[] groups) {
         boolean[] nulls =
                 column == Aggregate.Count.ROWS ? null : batch.values(column).nulls();
+        if (nulls != null && Accumulator.areAllNull(batch.values(column))) {
+            return;
+        }
         for (int row = 0; row < batch.size(); row++) {
             counts[groups[row]] += nulls != null && nulls[row] ? 0 : 1;
         }

@@ -32,20 +32,32 @@ final class ExactSumAccumulator implements Accumulator {
     @Override
     public void add(RowBatch batch, int[] groups) {
         WordColumn values = batch.values(sum.column());
+        if (flagOfNull == 0 && Accumulator.areAllNull(values)) {
+            return;
+        }
+        totals.addAll(groups, values, batch.size());
+        byte[] seen = flags;
+        boolean[] nulls = values.nulls();
         for (int row = 0; row < batch.size(); row++) {
-            totals.add(groups[row], values, row);
-            flags[groups[row]] |= values.isNull(row) ? flagOfNull : HAS_VALUE;
+            seen[groups[row]] |= nulls != null && nulls[row] ? flagOfNull : HAS_VALUE;
         }
     }
 
     @Override
     public List<WordColumn> results(int first, int count) {
-        boolean haveSums = true;
-        for (int group = first; group < first + count; group++) {
-            haveSums &= hasSum(group);
+        long[] words = totals.plainWords(first, count);
+        if (words == null) {
+            return List.of(resultsOneByOne(first, count));
         }
-        long[] words = haveSums ? totals.plainWords(first, count) : null;
-        return List.of(words != null ? new WordColumn(words, null, null) : resultsOneByOne(first, count));
+        boolean[] nulls = null;
+        for (int i = 0; i < count; i++) {
+            if (!hasSum(first + i)) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[i] = true;
+                words[i] = 0;
+            }
+        }
+        return List.of(new WordColumn(words, nulls, null));
     }
 
     @Override

@@ -41,6 +41,9 @@ final class ExtremeAccumulator implements Accumulator {
     @Override
     public void add(RowBatch batch, int[] groups) {
         WordColumn values = batch.values(ordering);
+        if (Accumulator.areAllNull(values)) {
+            return;
+        }
         if (exact && companions == null && values.nulls() == null) {
             extremes.keepExtremes(values.words(), groups, batch.size(), greatest);
             return;

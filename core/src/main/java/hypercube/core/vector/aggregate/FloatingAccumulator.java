@@ -35,7 +35,7 @@ final class FloatingAccumulator implements Accumulator {
             return;
         }
         for (int row = 0; row < batch.size(); row++) {
-            totals.add(groups[row], values, row);
+            totals.add(groups[row], values, row, row + 1);
         }
     }
 

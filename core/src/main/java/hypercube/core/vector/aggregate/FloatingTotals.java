@@ -37,22 +37,34 @@ public final class FloatingTotals {
         Arrays.fill(states, total * width, (total + 1) * width, 0);
     }
 
-    /** A null is left out. */
-    public void add(int total, WordColumn values, int row) {
-        if (values.isNull(row)) {
-            return;
-        }
+    /** Adds the rows from {@code from} up to {@code to} in their order. A null is left out. */
+    public void add(int total, WordColumn values, int from, int to) {
+        long[] words = values.words();
+        boolean[] nulls = values.nulls();
         int at = total * width;
-        double value = Double.longBitsToDouble(values.words()[row]);
-        states[at + COUNT]++;
-        if (isSum) {
-            states[at + SUM] += value;
-            return;
+        double count = states[at + COUNT];
+        double sumOrMean = states[at + SUM];
+        double squares = isSum ? 0 : states[at + SQUARES];
+        for (int row = from; row < to; row++) {
+            if (nulls != null && nulls[row]) {
+                continue;
+            }
+            double value = Double.longBitsToDouble(words[row]);
+            count++;
+            if (isSum) {
+                sumOrMean += value;
+            } else {
+                double distance = value - sumOrMean;
+                double step = distance / count;
+                sumOrMean += step;
+                squares += distance * (distance - step);
+            }
         }
-        double distance = value - states[at + MEAN];
-        double step = distance / states[at + COUNT];
-        states[at + MEAN] += step;
-        states[at + SQUARES] += distance * (distance - step);
+        states[at + COUNT] = count;
+        states[at + SUM] = sumOrMean;
+        if (!isSum) {
+            states[at + SQUARES] = squares;
+        }
     }
 
     /** Empty columns for {@link #write}, with room for so many results. */

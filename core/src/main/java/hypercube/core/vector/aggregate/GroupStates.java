@@ -43,12 +43,13 @@ final class GroupStates {
     /** The keys and then the results of as many groups as a batch can hold, or null if none is left. */
     RowBatch resultsFrom(int first, RowBuffer keys) {
         RowBatch someKeys = keys.batchFrom(first);
-        if (someKeys == null) {
-            return null;
-        }
+        return someKeys == null ? null : someKeys.beside(results(first, someKeys.size()));
+    }
+
+    RowBatch results(int first, int count) {
         var results = new ArrayList<WordColumn>();
-        accumulators.forEach(accumulator -> results.addAll(accumulator.results(first, someKeys.size())));
-        return someKeys.beside(RowBatch.of(someKeys.size(), results.toArray(WordColumn[]::new)));
+        accumulators.forEach(accumulator -> results.addAll(accumulator.results(first, count)));
+        return RowBatch.of(count, results.toArray(WordColumn[]::new));
     }
 
     private int capacityFor(int groupCount) {
@@ -77,6 +78,8 @@ final class GroupStates {
     private static Accumulator accumulator(Aggregate aggregate, List<ValueKind> kinds) {
         if (aggregate instanceof Aggregate.Filtered filtered) {
             return accumulator(filtered.aggregate(), kinds);
+        } else if (aggregate instanceof Aggregate.Hosted hosted) {
+            return hosted.newAccumulator();
         } else if (aggregate instanceof Aggregate.Count count) {
             return new CountAccumulator(count);
         } else if (aggregate instanceof Aggregate.ExactSum sum) {

@@ -69,6 +69,15 @@ final class GroupValues {
     }
 
     WordColumn column(int first, int count) {
+        if (heaps == null) {
+            boolean[] nulls = new boolean[count];
+            boolean hasNulls = false;
+            for (int i = 0; i < count; i++) {
+                nulls[i] = !present[first + i];
+                hasNulls |= nulls[i];
+            }
+            return new WordColumn(Arrays.copyOfRange(words, first, first + count), hasNulls ? nulls : null, null);
+        }
         var values = new ColumnBuffer(kind);
         values.makeRoom(count);
         for (int group = first; group < first + count; group++) {

@@ -4,6 +4,7 @@ import hypercube.core.vector.Operator;
 import hypercube.core.vector.OperatorContext;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.keys.KeyColumns;
+import hypercube.core.vector.keys.KeyMemo;
 import hypercube.core.vector.keys.KeyTable;
 import hypercube.core.vector.spill.MemoryReservation;
 
@@ -72,13 +73,14 @@ final class HashAggregateOperator implements Operator {
 
     private void consumeInput() {
         int[] groups = new int[RowBatch.MOST_ROWS];
+        var known = new KeyMemo(keyColumns, table::insert);
         for (RowBatch batch = input.next(); batch != null; batch = input.next()) {
             context.checkCancelled().run();
             if (!reserveFor(spilled == null ? batch.size() : 0) && spilled == null) {
                 spilled = new SpilledGroups(aggregation, depth, context);
             }
             if (spilled == null) {
-                table.insert(keyColumns.values(batch), batch.size(), groups);
+                known.number(batch, groups);
                 states.makeRoomFor(table.size());
                 states.add(batch, groups);
             } else {

@@ -1,5 +1,6 @@
 package hypercube.core.vector.expression;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
@@ -74,7 +75,7 @@ public final class Comparisons {
             byte[] leftHeap = Loops.heapOf(left);
             byte[] rightHeap = Loops.heapOf(right);
             for (int row = 0; row < verdicts.length; row++) {
-                verdicts[row] = TextKernels.equal(leftHeap, left.words()[row], rightHeap, right.words()[row]) ? 1 : 0;
+                verdicts[row] = ShortStrings.equal(leftHeap, left.words()[row], rightHeap, right.words()[row]) ? 1 : 0;
             }
         } else {
             Ranks ranks = Ranks.of(kind, left, right, nulls);
@@ -107,9 +108,7 @@ public final class Comparisons {
             long[] signs = new long[left.words().length];
             for (int row = 0; row < signs.length; row++) {
                 if (nulls == null || !nulls[row]) {
-                    signs[row] = kind == ValueKind.WIDE_DECIMAL
-                            ? WideDecimals.compare(left, right, row)
-                            : ValueOrder.compare(kind, left, row, right, row);
+                    signs[row] = ValueOrder.compare(kind, left, row, right, row);
                 }
             }
             return new Ranks(signs, new long[signs.length]);

@@ -1,7 +1,7 @@
 package hypercube.core.vector.expression;
 
+import hypercube.core.vector.keys.Int128;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 
 /**
  * Divides one word, times a power of ten, by another, and rounds halves away from zero.
@@ -46,18 +46,18 @@ final class DecimalDivision {
         return quotient * sign(left, right);
     }
 
-    /** A quotient of up to two words, or null. Long division gives the low word, whatever overflows on the way. */
-    BigInteger wideQuotient(long left, long right) {
+    /** Sets a quotient of up to two words, or returns false. Long division gives the low word, whatever overflows on the way. */
+    boolean wideQuotient(long left, long right, Int128 result) {
         long dividend = Math.abs(left);
         long divisor = Math.abs(right);
         double estimate = left * factor / right;
         if (!handles(dividend, divisor) || Math.abs(estimate) > MOST_WIDE_QUOTIENT) {
-            return null;
+            return false;
         }
         long quotient = dividend / divisor;
         long remainder = dividend % divisor;
         for (int missing = places; missing > 0; missing -= DecimalKernels.WORD_DIGITS) {
-            long unit = DecimalKernels.powerOfTen(Math.min(missing, DecimalKernels.WORD_DIGITS));
+            long unit = Int128.powerOfTen(Math.min(missing, DecimalKernels.WORD_DIGITS));
             long digits = (long) ((double) remainder * unit / divisor);
             long rest = remainder * unit - digits * divisor;
             quotient = quotient * unit + digits + Math.floorDiv(rest, divisor);
@@ -65,8 +65,8 @@ final class DecimalDivision {
         }
         long low = (quotient + (2 * remainder >= divisor ? 1 : 0)) * sign(left, right);
         long high = (long) Math.rint((estimate - low) / 0x1p64) + (low >> 63);
-        return new BigInteger(
-                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
+        result.set(high, low);
+        return true;
     }
 
     private boolean handles(long dividend, long divisor) {

@@ -5,43 +5,46 @@ import static hypercube.core.vector.expression.WideDecimals.TOO_WIDE;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.VectorExpression;
+import hypercube.core.vector.keys.Int128;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 
 /**
  * Exact arithmetic on decimals of any width, whose scales are not negative.
  *
  * <p>Types grow much faster than values do, so each operation runs on words whatever its type. Only the rows whose
- * arguments or result do not fit a word are computed again, as {@link BigDecimal}. A result is rounded once, halves
- * away from zero. One with too many digits, or a division by zero, declines the batch.
+ * arguments or result do not fit a word are computed again: in two words where that is quick, or else as
+ * {@link BigDecimal}. A result is rounded once, halves away from zero. One with too many digits, or a division by zero,
+ * declines the batch.
  */
 public final class DecimalKernels {
-    static final int WORD_DIGITS = 18;
-    private static final long[] POWERS_OF_TEN =
-            LongStream.iterate(1, power -> power * 10).limit(WORD_DIGITS + 1).toArray();
+    public static final int WORD_DIGITS = 18;
+    private static final int MOST_DIGITS = 38;
 
     /** An expression that gives unscaled values. */
     public record Operand(VectorExpression unscaled, int scale) {}
 
     /** The type of a result. */
     public record Digits(int precision, int scale) {
-        /** A digit takes over three bits, which spares most values the counting of theirs. */
-        private boolean holds(BigInteger unscaled) {
-            return unscaled.bitLength() <= 3 * precision || new BigDecimal(unscaled).precision() <= precision;
+        private Int128 limit() {
+            Int128 limit = new Int128().set(1);
+            limit.shift(precision);
+            return limit;
         }
 
         private long mostWord() {
-            return precision > WORD_DIGITS ? Long.MAX_VALUE : POWERS_OF_TEN[precision] - 1;
+            return precision > WORD_DIGITS ? Long.MAX_VALUE : Int128.powerOfTen(precision) - 1;
         }
     }
 
-    /** A result beyond a word from two words, or null if it has no quick way to that. */
+    /** Replaces the left value by the result, or returns false if it has no quick way to that. */
     private interface Widening {
-        BigInteger apply(long left, long right);
+        boolean apply(Int128 left, Int128 right);
     }
 
     private interface Exactly {
@@ -51,11 +54,11 @@ public final class DecimalKernels {
     private DecimalKernels() {}
 
     public static VectorExpression add(Operand left, Operand right, Digits result) {
-        return new Operation(left, right, result, sum(left.scale, right.scale, 1, result.scale), BigDecimal::add);
+        return sum(left, right, 1, result, BigDecimal::add);
     }
 
     public static VectorExpression subtract(Operand left, Operand right, Digits result) {
-        return new Operation(left, right, result, sum(left.scale, right.scale, -1, result.scale), BigDecimal::subtract);
+        return sum(left, right, -1, result, BigDecimal::subtract);
     }
 
     public static VectorExpression multiply(Operand first, Operand second, Digits result) {
@@ -65,7 +68,9 @@ public final class DecimalKernels {
             }
             shift(results, result.scale - first.scale - second.scale, RoundingMode.HALF_UP);
         };
-        return new Operation(first, second, result, inWords, BigDecimal::multiply);
+        Widening widening =
+                (left, right) -> wideProduct(left, right) && left.shift(result.scale - first.scale - second.scale);
+        return new Operation(first, second, result, inWords, widening, BigDecimal::multiply);
     }
 
     public static VectorExpression divide(Operand dividend, Operand divisor, Digits result) {
@@ -76,7 +81,31 @@ public final class DecimalKernels {
             }
         };
         Exactly exactly = (left, right) -> left.divide(right, result.scale, RoundingMode.HALF_UP);
-        return new Operation(dividend, divisor, result, inWords, division::wideQuotient, exactly);
+        Widening widening = (left, right) ->
+                left.fitsWord() && right.fitsWord() && division.wideQuotient(left.low(), right.low(), left);
+        return new Operation(dividend, divisor, result, inWords, widening, exactly);
+    }
+
+    /** It has the dividend's sign. As in Spark, it fails if the quotient has too many digits. */
+    public static VectorExpression remainder(Operand dividend, Operand divisor, Digits result) {
+        int scale = Math.max(dividend.scale, divisor.scale);
+        Loops.Binary inWords = (leftWords, rightWords, results) -> {
+            long[] left = widened(leftWords, scale - dividend.scale);
+            long[] right = widened(rightWords, scale - divisor.scale);
+            for (int row = 0; row < results.length; row++) {
+                boolean fits = left[row] != TOO_WIDE && right[row] != TOO_WIDE && right[row] != 0;
+                results[row] = fits ? left[row] % right[row] : TOO_WIDE;
+            }
+            shift(results, result.scale - scale, RoundingMode.HALF_UP);
+        };
+        Exactly exactly = (left, right) -> left.remainder(right, new MathContext(MOST_DIGITS + 1, RoundingMode.DOWN));
+        return new Operation(dividend, divisor, result, inWords, (left, right) -> false, exactly);
+    }
+
+    /** The nearest integer that ends in so many zeros. */
+    public static VectorExpression roundToTens(Operand argument, int zeros, Digits result, RoundingMode halves) {
+        var moved = new Operand(argument.unscaled, argument.scale + zeros);
+        return rescale(new Operand(rescale(moved, new Digits(MOST_DIGITS, 0), halves), -zeros), result, halves);
     }
 
     /** The value in another type. */
@@ -85,7 +114,9 @@ public final class DecimalKernels {
             System.arraycopy(values, 0, results, 0, results.length);
             shift(results, result.scale - argument.scale, rounding);
         };
-        return unary(argument, result, inWords, value -> value.setScale(result.scale, rounding));
+        int places = result.scale - argument.scale;
+        Predicate<Int128> widening = value -> (places >= 0 || rounding == RoundingMode.HALF_UP) && value.shift(places);
+        return unary(argument, result, inWords, widening, value -> value.setScale(result.scale, rounding));
     }
 
     public static VectorExpression abs(Operand argument, Digits result) {
@@ -94,11 +125,7 @@ public final class DecimalKernels {
                 results[row] = Math.abs(values[row]);
             }
         };
-        return unary(argument, result, inWords, BigDecimal::abs);
-    }
-
-    static long powerOfTen(int exponent) {
-        return POWERS_OF_TEN[exponent];
+        return unary(argument, result, inWords, Int128::abs, BigDecimal::abs);
     }
 
     static double approximatePowerOfTen(int exponent) {
@@ -106,26 +133,37 @@ public final class DecimalKernels {
     }
 
     private static VectorExpression unary(
-            Operand argument, Digits result, Loops.Unary inWords, UnaryOperator<BigDecimal> exactly) {
+            Operand argument,
+            Digits result,
+            Loops.Unary inWords,
+            Predicate<Int128> widening,
+            UnaryOperator<BigDecimal> exactly) {
         return new Operation(
                 argument,
                 argument,
                 result,
                 (values, unused, results) -> inWords.run(values, results),
+                (value, unused) -> widening.test(value),
                 (value, unused) -> exactly.apply(value));
     }
 
-    private static Loops.Binary sum(int leftScale, int rightScale, long rightSign, int resultScale) {
-        int scale = Math.max(leftScale, rightScale);
-        return (leftWords, rightWords, results) -> {
-            long[] left = widened(leftWords, scale - leftScale);
-            long[] right = widened(rightWords, scale - rightScale);
+    private static VectorExpression sum(Operand first, Operand second, long rightSign, Digits result, Exactly exactly) {
+        int scale = Math.max(first.scale, second.scale);
+        Loops.Binary inWords = (leftWords, rightWords, results) -> {
+            long[] left = widened(leftWords, scale - first.scale);
+            long[] right = widened(rightWords, scale - second.scale);
             for (int row = 0; row < results.length; row++) {
                 boolean fits = (left[row] + (1L << 62) | right[row] + (1L << 62)) >= 0;
                 results[row] = fits ? left[row] + rightSign * right[row] : TOO_WIDE;
             }
-            shift(results, resultScale - scale, RoundingMode.HALF_UP);
+            shift(results, result.scale - scale, RoundingMode.HALF_UP);
         };
+        Widening widening = (left, right) -> left.shift(scale - first.scale)
+                && right.shift(scale - second.scale)
+                && (rightSign > 0 || right.negate())
+                && left.add(right)
+                && left.shift(result.scale - scale);
+        return new Operation(first, second, result, inWords, widening, exactly);
     }
 
     private static long[] widened(long[] words, int places) {
@@ -139,12 +177,12 @@ public final class DecimalKernels {
         if (Math.abs(places) > WORD_DIGITS) {
             Arrays.fill(words, TOO_WIDE);
         } else if (places > 0) {
-            long factor = POWERS_OF_TEN[places];
+            long factor = Int128.powerOfTen(places);
             for (int row = 0; row < words.length; row++) {
                 words[row] = product(words[row], factor);
             }
         } else if (places < 0) {
-            long unit = POWERS_OF_TEN[-places];
+            long unit = Int128.powerOfTen(-places);
             for (int row = 0; row < words.length; row++) {
                 words[row] = words[row] == TOO_WIDE ? TOO_WIDE : rounded(words[row], unit, rounding);
             }
@@ -165,6 +203,13 @@ public final class DecimalKernels {
         };
     }
 
+    private static boolean wideProduct(Int128 left, Int128 right) {
+        long leftWord = left.low();
+        return right.fitsWord()
+                ? left.multiply(right.low())
+                : left.fitsWord() && left.set(right.high(), right.low()).multiply(leftWord);
+    }
+
     private static long product(long left, long right) {
         long product = left * right;
         return Math.multiplyHigh(left, right) == product >> 63 ? product : TOO_WIDE;
@@ -174,9 +219,6 @@ public final class DecimalKernels {
     private record Operation(
             Operand first, Operand second, Digits result, Loops.Binary inWords, Widening widening, Exactly exactly)
             implements VectorExpression {
-        Operation(Operand first, Operand second, Digits result, Loops.Binary inWords, Exactly exactly) {
-            this(first, second, result, inWords, (left, right) -> null, exactly);
-        }
 
         @Override
         public WordColumn evaluate(RowBatch batch) {
@@ -187,18 +229,26 @@ public final class DecimalKernels {
             long[] leftWords = WideDecimals.words(left);
             long[] rightWords = right == left ? leftWords : WideDecimals.words(right);
             inWords.run(leftWords, rightWords, results);
-            BigInteger[] exceptions = null;
+            if (nextUnfit(results, 0) == results.length) {
+                return Loops.column(results, nulls, null);
+            }
+            long[] highs = new long[results.length];
+            for (int row = 0; row < results.length; row++) {
+                highs[row] = results[row] >> 63;
+            }
+            Int128 limit = result.limit();
+            var value = new Int128();
+            var other = new Int128();
             for (int row = nextUnfit(results, 0); row < results.length; row = nextUnfit(results, row + 1)) {
                 if (nulls == null || !nulls[row]) {
-                    BigInteger widened = widening.apply(leftWords[row], rightWords[row]);
-                    exceptions = exceptions == null ? new BigInteger[results.length] : exceptions;
-                    exceptions[row] = widened == null ? computeExactly(left, right, row) : widened;
-                    Declined.unless(result.holds(exceptions[row]));
+                    boolean fits = widening.apply(value.read(left, row), other.read(right, row))
+                            || value.set(computeExactly(left, right, row));
+                    Declined.unless(fits && value.isWithin(limit));
+                    highs[row] = value.high();
+                    results[row] = value.low();
                 }
             }
-            return exceptions == null
-                    ? Loops.column(results, nulls, null)
-                    : WideDecimals.of(results, exceptions, nulls);
+            return Int128.column(highs, results, nulls);
         }
 
         /** The first row from this one on whose result is too wide for a word or its type, or the number of rows. */

@@ -2,7 +2,10 @@ package hypercube.core.vector.expression;
 
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.VectorExpression;
+import hypercube.core.vector.keys.Int128;
+import hypercube.core.vector.keys.ValueOrder;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.function.DoubleUnaryOperator;
 
@@ -15,6 +18,8 @@ public final class FloatingKernels {
 
     /** Well above the relative error of scaling a double, and of reading it as the decimal that it prints as. */
     private static final double DOUBT = 0x1p-48;
+
+    private static final int QUOTIENT_BITS = 60;
 
     private FloatingKernels() {}
 
@@ -67,17 +72,20 @@ public final class FloatingKernels {
     /** The nearest double to a decimal, or with a scale of 0 to an integer. */
     public static VectorExpression ofDecimal(VectorExpression argument, int scale) {
         double unit = DecimalKernels.approximatePowerOfTen(scale);
+        BigInteger exactUnit = BigInteger.TEN.pow(scale);
         long limit = scale <= MOST_EXACT_DIGITS ? MOST_EXACT_INTEGER : 0;
         return batch -> {
             WordColumn values = argument.evaluate(batch);
             long[] unscaled = WideDecimals.words(values);
             long[] results = new long[unscaled.length];
+            var wide = new Int128();
             for (int row = 0; row < results.length; row++) {
                 boolean isExact = unscaled[row] >= -limit && unscaled[row] <= limit;
+                double quick = isExact
+                        ? unscaled[row] / unit
+                        : limit == 0 ? Double.NaN : wide.read(values, row).dividedBy(unit);
                 results[row] = word(
-                        isExact
-                                ? unscaled[row] / unit
-                                : WideDecimals.value(values, row, scale).doubleValue());
+                        Double.isNaN(quick) ? nearestQuotient(ValueOrder.unscaled(values, row), exactUnit) : quick);
             }
             return new WordColumn(results, values.nulls(), null);
         };
@@ -103,18 +111,30 @@ public final class FloatingKernels {
         });
     }
 
-    /** Rounds the decimal that a double prints as to the nearest with 0 to {@link #MOST_EXACT_DIGITS} places. */
+    /** Rounds the decimal that a double prints as to the nearest with up to {@link #MOST_EXACT_DIGITS} places or zeros. */
     public static VectorExpression round(VectorExpression argument, int scale, RoundingMode halves) {
-        double unit = DecimalKernels.approximatePowerOfTen(scale);
+        double unit = DecimalKernels.approximatePowerOfTen(Math.abs(scale));
         return Loops.mapped(argument, bits -> {
-            double scaled = value(bits) * unit;
+            double scaled = scale < 0 ? value(bits) / unit : value(bits) * unit;
             if (isClearOfHalf(scaled)) {
-                return word(Math.rint(scaled) / unit + 0.0);
+                return word((scale < 0 ? Math.rint(scaled) * unit : Math.rint(scaled) / unit) + 0.0);
             }
             return Double.isFinite(value(bits))
                     ? word(rounded(bits, scale, halves).doubleValue())
                     : bits;
         });
+    }
+
+    /**
+     * {@link BigDecimal#doubleValue} would print and parse it. This divides to a few bits more than a double has, and
+     * sets the last if anything remains, so that rounding them is rounding the exact quotient.
+     */
+    private static double nearestQuotient(BigInteger dividend, BigInteger divisor) {
+        BigInteger magnitude = dividend.abs();
+        int shift = QUOTIENT_BITS - magnitude.bitLength() + divisor.bitLength();
+        BigInteger[] parts =
+                magnitude.shiftLeft(Math.max(0, shift)).divideAndRemainder(divisor.shiftLeft(Math.max(0, -shift)));
+        return dividend.signum() * Math.scalb((double) (parts[0].longValue() | parts[1].signum()), -shift);
     }
 
     private static boolean isClearOfHalf(double scaled) {

@@ -1,5 +1,6 @@
 package hypercube.core.vector.expression;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
@@ -53,7 +54,7 @@ public final class InList implements VectorExpression {
     private void compareBytes(byte[] heap, long[] locations, long[] verdicts) {
         for (long constant : constants.words()) {
             for (int row = 0; row < verdicts.length; row++) {
-                verdicts[row] |= TextKernels.equal(heap, locations[row], constants.heap(), constant) ? 1 : 0;
+                verdicts[row] |= ShortStrings.equal(heap, locations[row], constants.heap(), constant) ? 1 : 0;
             }
         }
     }

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Functions of strings as bytes. Those that count or change characters are right only under {@link #asciiOrElse}. */
 public final class TextKernels {
+    private static final int MOST_DIGITS = 18;
+
     /** From a string to a word, which may be the location of a part of it. */
     private interface OfBytes {
         long apply(byte[] heap, int offset, int length);
@@ -63,6 +65,65 @@ public final class TextKernels {
         });
     }
 
+    /**
+     * One of the parts that the delimiter cuts a string into, or an empty string if there are fewer.
+     *
+     * @param number counts from 1
+     */
+    public static VectorExpression part(VectorExpression text, byte[] delimiter, int number) {
+        return mapped(text, true, (heap, offset, length) -> {
+            int end = offset + length;
+            int from = offset;
+            for (int skipped = 1; skipped < number && from <= end; skipped++) {
+                from = find(delimiter, heap, from, end) + delimiter.length;
+            }
+            return from > end ? 0 : WordColumn.locate(from, find(delimiter, heap, from, end) - from);
+        });
+    }
+
+    /** Where something that is not empty first occurs, counted from 1, or else 0. */
+    public static VectorExpression position(VectorExpression text, byte[] sought) {
+        return mapped(text, false, (heap, offset, length) -> {
+            int at = find(sought, heap, offset, offset + length) - offset;
+            return at == length ? 0 : at + 1;
+        });
+    }
+
+    /** Replaces each occurrence of something that is not empty by something that is no longer. */
+    public static VectorExpression replace(VectorExpression text, byte[] sought, byte[] replacement) {
+        return batch -> {
+            WordColumn strings = joined(text.evaluate(batch));
+            byte[] heap = strings.heap();
+            long[] locations = new long[batch.size()];
+            for (int row = 0; row < locations.length; row++) {
+                int to = strings.offset(row);
+                for (int from = to, end = to + strings.length(row); from < end; ) {
+                    int at = find(sought, heap, from, end);
+                    int added = at == end ? 0 : replacement.length;
+                    System.arraycopy(heap, from, heap, to, at - from);
+                    System.arraycopy(replacement, 0, heap, to + at - from, added);
+                    to += at - from + added;
+                    from = at + sought.length;
+                }
+                locations[row] = WordColumn.locate(strings.offset(row), to - strings.offset(row));
+            }
+            return Loops.column(locations, strings.nulls(), heap);
+        };
+    }
+
+    /** The value of up to 18 decimal digits, perhaps after a minus. It declines any other string. */
+    public static VectorExpression toInteger(VectorExpression text) {
+        return batch -> {
+            WordColumn strings = text.evaluate(batch);
+            long[] values = new long[batch.size()];
+            for (int row = 0; row < values.length; row++) {
+                values[row] =
+                        strings.isNull(row) ? 0 : integer(strings.heap(), strings.offset(row), strings.length(row));
+            }
+            return new WordColumn(values, strings.nulls(), null);
+        };
+    }
+
     public static VectorExpression matches(VectorExpression text, TextPattern pattern) {
         return mapped(text, false, (heap, offset, length) -> pattern.matches(heap, offset, offset + length) ? 1 : 0);
     }
@@ -95,20 +156,33 @@ public final class TextKernels {
         };
     }
 
-    static boolean equal(byte[] leftHeap, long leftLocation, byte[] rightHeap, long rightLocation) {
-        int length = (int) leftLocation;
-        int left = (int) (leftLocation >>> Integer.SIZE);
-        int right = (int) (rightLocation >>> Integer.SIZE);
-        return length == (int) rightLocation
-                && Arrays.equals(leftHeap, left, left + length, rightHeap, right, right + length);
-    }
-
     static long totalLength(WordColumn strings) {
         long total = 0;
         for (long location : strings.words()) {
             total += location & Integer.MAX_VALUE;
         }
         return total;
+    }
+
+    private static long integer(byte[] heap, int offset, int length) {
+        int sign = length > 1 && heap[offset] == '-' ? 1 : 0;
+        Declined.unless(length > 0 && length - sign <= MOST_DIGITS);
+        long value = 0;
+        for (int at = offset + sign; at < offset + length; at++) {
+            Declined.unless(heap[at] >= '0' && heap[at] <= '9');
+            value = 10 * value + heap[at] - '0';
+        }
+        return sign == 0 ? value : -value;
+    }
+
+    /** Where the bytes first occur from {@code from} on, or else the end. */
+    private static int find(byte[] sought, byte[] heap, int from, int end) {
+        for (int at = from; at <= end - sought.length; at++) {
+            if (heap[at] == sought[0] && Arrays.equals(heap, at, at + sought.length, sought, 0, sought.length)) {
+                return at;
+            }
+        }
+        return end;
     }
 
     private static VectorExpression mapped(VectorExpression text, boolean givesLocations, OfBytes function) {

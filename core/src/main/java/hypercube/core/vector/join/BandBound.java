@@ -1,5 +1,6 @@
 package hypercube.core.vector.join;
 
+import hypercube.core.query.InequalityBound;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.ValueKind;
 import hypercube.core.vector.VectorExpression;
@@ -21,6 +22,23 @@ public record BandBound(
         boolean nullPasses) {
     private static final BigInteger LEAST_WORD = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_WORD = BigInteger.valueOf(Long.MAX_VALUE);
+
+    /** For exact words: the bound whose limit the line gives, from this one's. */
+    public BandBound along(InequalityBound line) {
+        VectorExpression moved = batch -> {
+            WordColumn own = limit.evaluate(batch);
+            long[] limits = new long[batch.size()];
+            for (int row = 0; row < limits.length; row++) {
+                double word = own.words()[row];
+                limits[row] = (long)
+                        (isLower
+                                ? Math.floor(Math.nextDown(line.floor(word)))
+                                : Math.ceil(Math.nextUp(line.ceiling(word))));
+            }
+            return new WordColumn(limits, own.nulls(), null);
+        };
+        return new BandBound(value, moved, kind, isLower, false, nullPasses);
+    }
 
     /** A word that never falls as the value moves towards passing. Different wide values may share one. */
     long score(WordColumn values, int row) {

@@ -13,10 +13,9 @@ final class Candidates {
     private final PairCondition condition;
     private final Runnable checkCancelled;
 
-    /** For each probe row, the stretch of the table that it has yet to be paired with. */
-    private final int[] from = new int[RowBatch.MOST_ROWS];
+    /** One for each of the table's indexes. */
+    private final JoinIndex.Stretches[] stretches;
 
-    private final int[] to = new int[RowBatch.MOST_ROWS];
     private final int[] probeRows = new int[RowBatch.MOST_ROWS];
     private final int[] buildRows = new int[RowBatch.MOST_ROWS];
     private final int[] passing = new int[RowBatch.MOST_ROWS];
@@ -25,9 +24,14 @@ final class Candidates {
     private int finishedRows;
     private int pairCount;
 
+    /** A pair whose test raises an error. The pairs before it are given first, since a LIMIT may want no more. */
+    private RowBatch failingPair;
+
     Candidates(JoinTable table, PairCondition condition, Runnable checkCancelled) {
         this.table = table;
         this.probeKey = table.join().probeKey();
+        this.stretches =
+                table.indexes().stream().map(index -> index.new Stretches()).toArray(JoinIndex.Stretches[]::new);
         this.condition = condition;
         this.checkCancelled = checkCancelled;
     }
@@ -38,13 +42,12 @@ final class Candidates {
 
     void start(RowBatch batch) {
         checkCancelled.run();
+        for (JoinIndex.Stretches own : stretches) {
+            own.find(batch, condition.bounds(), checkCancelled);
+        }
         probe = batch;
         finishedRows = 0;
         hasPartner = new long[batch.size()];
-        table.find(probeKey.values(batch), batch.size(), from, to);
-        for (int bound = 0; bound < condition.bounds().size(); bound++) {
-            table.band(bound).narrow(condition.bounds().get(bound), batch, from, to, checkCancelled);
-        }
     }
 
     boolean isFinished() {
@@ -58,14 +61,26 @@ final class Candidates {
      * @param pairedBuildRows gains the rows that are paired, unless it is null
      */
     RowBatch nextPairs(boolean pads, BitSet pairedBuildRows) {
+        if (failingPair != null) {
+            condition.test().select(failingPair, passing);
+            throw new IllegalStateException("A join's condition failed on a pair of rows, and then did not");
+        }
         int firstRow = finishedRows;
         int room = RowBatch.MOST_ROWS;
         pairCount = 0;
+        if (table.hasUniqueKeys()) {
+            pairEveryRow();
+        }
         while (room > 0 && finishedRows < probe.size()) {
             room -= Math.max(1, pair(finishedRows, room));
-            finishedRows += from[finishedRows] == to[finishedRows] ? 1 : 0;
+            finishedRows += hasCandidates(finishedRows) ? 0 : 1;
         }
-        keepPassingPairs();
+        checkCancelled.run();
+        try {
+            keepPassingPairs();
+        } catch (Exception ofSomePair) {
+            keepPairsBeforeFailure();
+        }
         for (int pair = 0; pairedBuildRows != null && pair < pairCount; pair++) {
             pairedBuildRows.set(buildRows[pair]);
         }
@@ -83,7 +98,7 @@ final class Candidates {
             return hasPartner;
         }
         for (int row = 0; row < probe.size(); row++) {
-            hasPartner[row] = from[row] < to[row] ? 1 : 0;
+            hasPartner[row] = hasCandidates(row) ? 1 : 0;
         }
         if (table.join().kind() == JoinKind.NULL_AWARE_ANTI && table.size() > 0) {
             WordColumn key = probeKey.values(probe)[0];
@@ -105,6 +120,7 @@ final class Candidates {
             for (int i = 0; i < count; i++) {
                 pair(searching[i], share);
             }
+            checkCancelled.run();
             keepPassingPairs();
             markPartners();
             count = keepSearching(searching, count);
@@ -116,16 +132,28 @@ final class Candidates {
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             rows[kept] = row;
-            kept += hasPartner[row] == 0 && from[row] < to[row] ? 1 : 0;
+            kept += hasPartner[row] == 0 && hasCandidates(row) ? 1 : 0;
         }
         return kept;
     }
 
+    private boolean hasCandidates(int row) {
+        boolean any = false;
+        for (JoinIndex.Stretches own : stretches) {
+            any |= own.from[row] < own.to[row];
+        }
+        return any;
+    }
+
     /** Pairs the row with at most so many more of its candidates, and returns how many they were. */
     private int pair(int row, int most) {
-        int[] rowsByKey = table.rowsByKey();
+        if (stretches.length > 1) {
+            return pairByMerging(row, most);
+        }
+        int[] rowsByKey = stretches[0].rows;
+        int[] from = stretches[0].from;
         int first = from[row];
-        int count = Math.min(most, to[row] - first);
+        int count = Math.min(most, stretches[0].to[row] - first);
         for (int i = 0; i < count; i++) {
             probeRows[pairCount + i] = row;
             buildRows[pairCount + i] = rowsByKey[first + i];
@@ -135,8 +163,42 @@ final class Candidates {
         return count;
     }
 
+    /** Every stretch is in the table's order, so merging them gives each candidate once, and in that order. */
+    private int pairByMerging(int row, int most) {
+        int count = 0;
+        for (; count < most && hasCandidates(row); count++) {
+            int place = Integer.MAX_VALUE;
+            for (JoinIndex.Stretches own : stretches) {
+                if (own.from[row] < own.to[row]) {
+                    place = Math.min(place, table.placeOf(own.rows[own.from[row]]));
+                }
+            }
+            int candidate = table.orderedRows()[place];
+            for (JoinIndex.Stretches own : stretches) {
+                own.from[row] += own.from[row] < own.to[row] && own.rows[own.from[row]] == candidate ? 1 : 0;
+            }
+            probeRows[pairCount] = row;
+            buildRows[pairCount++] = candidate;
+        }
+        return count;
+    }
+
+    /** Where no row has more than one candidate. It takes no branch, since the rows without one come at random. */
+    private void pairEveryRow() {
+        int[] rowsByKey = stretches[0].rows;
+        int[] from = stretches[0].from;
+        int[] to = stretches[0].to;
+        int count = 0;
+        for (int row = 0; rowsByKey.length > 0 && row < probe.size(); row++) {
+            probeRows[count] = row;
+            buildRows[count] = rowsByKey[Math.min(from[row], rowsByKey.length - 1)];
+            count += to[row] - from[row];
+        }
+        pairCount = count;
+        finishedRows = probe.size();
+    }
+
     private void keepPassingPairs() {
-        checkCancelled.run();
         if (condition.test() == null || pairCount == 0) {
             return;
         }
@@ -144,6 +206,22 @@ final class Candidates {
         for (int pair = 0; pair < pairCount; pair++) {
             probeRows[pair] = probeRows[passing[pair]];
             buildRows[pair] = buildRows[passing[pair]];
+        }
+    }
+
+    private void keepPairsBeforeFailure() {
+        RowBatch all = pairs();
+        pairCount = 0;
+        for (int pair = 0; pair < all.size() && failingPair == null; pair++) {
+            try {
+                if (condition.test().select(all.slice(pair, pair + 1), passing) > 0) {
+                    probeRows[pairCount] = probeRows[pair];
+                    buildRows[pairCount++] = buildRows[pair];
+                }
+            } catch (Exception ofThisPair) {
+                failingPair = all.slice(pair, pair + 1);
+                finishedRows = probeRows[pair];
+            }
         }
     }
 
@@ -174,6 +252,16 @@ final class Candidates {
     }
 
     private RowBatch pairs() {
-        return probe.take(probeRows, pairCount).beside(table.rows().batch(Arrays.copyOf(buildRows, pairCount)));
+        RowBatch own = hasEachRowOnce() ? probe : probe.take(probeRows, pairCount);
+        return own.beside(table.rows().batch(Arrays.copyOf(buildRows, pairCount)));
+    }
+
+    /** The probe's batch can then be handed on, with the values that have been read of it. */
+    private boolean hasEachRowOnce() {
+        int differences = pairCount ^ probe.size();
+        for (int pair = 0; differences == 0 && pair < pairCount; pair++) {
+            differences = probeRows[pair] ^ pair;
+        }
+        return differences == 0;
     }
 }

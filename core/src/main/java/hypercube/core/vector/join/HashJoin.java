@@ -16,6 +16,7 @@ import java.util.List;
  * and then as they were read. None of this depends on whether the join spilled.
  *
  * @param orderColumn the build column with which the condition's bounded values rise, or {@link #NO_ORDER}
+ * @param alternatives if there are any, the condition holds only of pairs that agree in at least one of them
  */
 public record HashJoin(
         JoinKind kind,
@@ -23,9 +24,21 @@ public record HashJoin(
         int[] probeKeys,
         List<ValueKind> buildKinds,
         int[] buildKeys,
-        int orderColumn)
+        int orderColumn,
+        List<AlternativeKey> alternatives)
         implements Serializable {
     public static final int NO_ORDER = -1;
+
+    /** A join without alternative keys. */
+    public HashJoin(
+            JoinKind kind,
+            List<ValueKind> probeKinds,
+            int[] probeKeys,
+            List<ValueKind> buildKinds,
+            int[] buildKeys,
+            int orderColumn) {
+        this(kind, probeKinds, probeKeys, buildKinds, buildKeys, orderColumn, List.of());
+    }
 
     public List<ValueKind> resultKinds() {
         var kinds = new ArrayList<>(probeKinds);
@@ -45,6 +58,11 @@ public record HashJoin(
     /** Joins with a table that the caller holds, and that other tasks may be probing too. */
     public Operator probe(Operator probe, JoinTable table, PairCondition condition, OperatorContext context) {
         return new ProbeOperator(kind, probe, new Candidates(table, condition, context.checkCancelled()));
+    }
+
+    /** The key that all partners agree in. */
+    AlternativeKey commonKey() {
+        return new AlternativeKey(probeKeys, buildKeys);
     }
 
     KeyColumns probeKey() {

@@ -8,7 +8,7 @@ import hypercube.core.vector.RowBatch;
 final class HashJoinOperator implements Operator {
     private final HashJoin join;
     private final PairCondition condition;
-    private final Operator probe;
+    private final ProbePreview probe;
     private final Operator build;
     private final OperatorContext context;
     private JoinTable table;
@@ -18,7 +18,7 @@ final class HashJoinOperator implements Operator {
     HashJoinOperator(HashJoin join, PairCondition condition, Operator probe, Operator build, OperatorContext context) {
         this.join = join;
         this.condition = condition;
-        this.probe = probe;
+        this.probe = new ProbePreview(join, probe, context);
         this.build = build;
         this.context = context;
     }
@@ -52,8 +52,9 @@ final class HashJoinOperator implements Operator {
     }
 
     private void start() {
+        Operator wanted = probe.thin(build);
         table = new JoinTable(join, context.memory());
-        if (table.fill(build, condition, context.checkCancelled())) {
+        if (table.fill(wanted, condition, context.checkCancelled())) {
             build.close();
             table.index(condition, context.checkCancelled());
             joined = join.probe(probe, table, condition, context);
@@ -65,7 +66,7 @@ final class HashJoinOperator implements Operator {
             spilled.addBuildRows(table.rows().batchFrom(first));
         }
         dropTable();
-        spilled.run(probe, build);
+        spilled.run(probe, wanted);
     }
 
     private void dropTable() {

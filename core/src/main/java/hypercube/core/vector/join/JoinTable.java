@@ -5,8 +5,6 @@ import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.BatchColumn;
 import hypercube.core.vector.Operator;
 import hypercube.core.vector.RowBatch;
-import hypercube.core.vector.keys.KeyColumns;
-import hypercube.core.vector.keys.KeyTable;
 import hypercube.core.vector.sort.RowSorter;
 import hypercube.core.vector.spill.MemoryReservation;
 import hypercube.core.vector.spill.RowBuffer;
@@ -21,39 +19,43 @@ public final class JoinTable implements AutoCloseable {
     private static final int INDEX_BYTES_PER_ROW = 5 * Integer.BYTES;
 
     private static final int BAND_BYTES_PER_ROW = 2 * Long.BYTES;
+    private static final int SLOT_BYTES_PER_ROW = 3 * Long.BYTES;
+
+    /** Testing so many pairs for a row costs about as much as looking it up by each alternative key. */
+    private static final int FEW_PARTNERS = 16;
 
     private final HashJoin join;
-    private final KeyColumns buildKey;
     private final MemoryReservation memory;
     private final RowBuffer rows;
-    private final KeyTable keys;
+    private List<JoinIndex> indexes;
     private int size;
-    private int[] keyOfRow = {};
-    private boolean hasNullKey;
     private int[] orderedRows;
-    private int[] rowsByKey;
-    private int[] keyStarts;
-    private List<BandIndex> bands;
+    private int[] placeOfRow;
 
     public JoinTable(HashJoin join, MemoryBudget budget) {
         this.join = join;
-        this.buildKey = join.buildKey();
         this.memory = new MemoryReservation(budget);
         this.rows = new RowBuffer(join.buildKinds());
-        this.keys = new KeyTable(buildKey.kinds());
+        this.indexes = List.of(new JoinIndex(join, join.commonKey()));
     }
 
     /** Reads rows until there are no more, and then returns true, or until memory is refused. */
     public boolean fill(Operator build, PairCondition condition, Runnable checkCancelled) {
         long bytesPerRow = INDEX_BYTES_PER_ROW
                 + (long) BAND_BYTES_PER_ROW * condition.bounds().size();
+        JoinIndex index = indexes.get(0);
         for (RowBatch batch = build.next(); batch != null; batch = build.next()) {
             checkCancelled.run();
-            add(batch);
+            rows.add(batch);
+            index.add(batch);
+            size += batch.size();
             long sortBytes = join.orderColumn() == HashJoin.NO_ORDER ? 0 : RowSorter.bytesFor(size);
-            long bytes = rows.bytes() + keys.bytesAfter(RowBatch.MOST_ROWS) + bytesPerRow * size + sortBytes;
+            long indexBytes = index.keys().bytesAfter(RowBatch.MOST_ROWS) + bytesPerRow * size;
+            long alternativeBytes =
+                    join.alternatives().size() * (rows.bytes() + (SLOT_BYTES_PER_ROW + bytesPerRow) * size);
+            long bytes = rows.bytes() + indexBytes + alternativeBytes + sortBytes;
             boolean fits = bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes);
-            if (!fits || rows.isFull() || keys.isFull()) {
+            if (!fits || rows.isFull() || index.keys().isFull()) {
                 return false;
             }
         }
@@ -62,17 +64,19 @@ public final class JoinTable implements AutoCloseable {
 
     /** Makes it ready to be probed. Call it once, after {@link #fill}. */
     public void index(PairCondition condition, Runnable checkCancelled) {
-        List<BandBound> bounds = condition.bounds();
-        List<long[]> scores = bounds.stream()
-                .map(bound -> BandIndex.scores(bound, rows, keyOfRow, checkCancelled))
-                .toList();
         orderedRows = join.orderColumn() == HashJoin.NO_ORDER
                 ? IntStream.range(0, size).toArray()
                 : RowSorter.order(rows, join.buildOrder(0), checkCancelled);
-        groupByKey();
-        bands = IntStream.range(0, bounds.size())
-                .mapToObj(at -> new BandIndex(bounds.get(at).isLower(), scores.get(at), rowsByKey, keyStarts))
-                .toList();
+        if (!join.alternatives().isEmpty() && indexes.get(0).meanCompany() > FEW_PARTNERS) {
+            indexes = join.alternatives().stream()
+                    .map(key -> indexBy(key, checkCancelled))
+                    .toList();
+        }
+        indexes.forEach(index -> index.finish(rows, orderedRows, condition.bounds(), checkCancelled));
+        placeOfRow = new int[indexes.size() > 1 ? size : 0];
+        for (int place = 0; place < placeOfRow.length; place++) {
+            placeOfRow[orderedRows[place]] = place;
+        }
         if (join.kind().keepsLoneProbeRows()) {
             rows.add(nulls(join.buildKinds().size(), 1));
         }
@@ -109,70 +113,33 @@ public final class JoinTable implements AutoCloseable {
     }
 
     boolean hasNullKey() {
-        return hasNullKey;
+        return indexes.get(0).hasNullKey();
     }
 
     int[] orderedRows() {
         return orderedRows;
     }
 
-    /** The rows that may have a partner, with each key's together. */
-    int[] rowsByKey() {
-        return rowsByKey;
+    /** Where a row is in {@link #orderedRows}. Only a table with several indexes can tell. */
+    int placeOf(int row) {
+        return placeOfRow[row];
     }
 
-    BandIndex band(int bound) {
-        return bands.get(bound);
+    List<JoinIndex> indexes() {
+        return indexes;
     }
 
-    /** Writes the stretch of {@link #rowsByKey} that has each of these keys. */
-    void find(WordColumn[] probeKeys, int count, int[] from, int[] to) {
-        keys.find(probeKeys, count, from);
-        for (int row = 0; row < count; row++) {
-            int key = from[row];
-            from[row] = keyStarts[Math.max(key, 0)];
-            to[row] = keyStarts[key + 1];
-        }
+    /** Whether no probe row can have more than one candidate. */
+    boolean hasUniqueKeys() {
+        return indexes.size() == 1 && indexes.get(0).hasUniqueKeys();
     }
 
-    private void add(RowBatch batch) {
-        int count = batch.size();
-        WordColumn[] values = buildKey.values(batch);
-        int[] numbers = new int[count];
-        keys.insert(values, count, numbers);
-        for (WordColumn column : values) {
-            for (int row = 0; column.nulls() != null && row < count; row++) {
-                if (column.isNull(row)) {
-                    numbers[row] = KeyTable.ABSENT;
-                    hasNullKey = true;
-                }
-            }
+    private JoinIndex indexBy(AlternativeKey key, Runnable checkCancelled) {
+        var index = new JoinIndex(join, join.commonKey().and(key));
+        for (int first = 0; first < size; first += RowBatch.MOST_ROWS) {
+            checkCancelled.run();
+            index.add(rows.batchFrom(first));
         }
-        if (size + count > keyOfRow.length) {
-            keyOfRow = Arrays.copyOf(keyOfRow, Math.addExact(size + count, size / 2));
-        }
-        System.arraycopy(numbers, 0, keyOfRow, size, count);
-        rows.add(batch);
-        size += count;
-    }
-
-    /** A counting sort, which keeps the order within each key. */
-    private void groupByKey() {
-        keyStarts = new int[keys.size() + 1];
-        for (int row = 0; row < size; row++) {
-            keyStarts[keyOfRow[row] + 1]++;
-        }
-        keyStarts[0] = 0;
-        for (int key = 0; key < keys.size(); key++) {
-            keyStarts[key + 1] += keyStarts[key];
-        }
-        rowsByKey = new int[keyStarts[keys.size()]];
-        int[] ends = keyStarts.clone();
-        for (int row : orderedRows) {
-            if (keyOfRow[row] != KeyTable.ABSENT) {
-                rowsByKey[ends[keyOfRow[row]]++] = row;
-            }
-        }
-        keyOfRow = null;
+        return index;
     }
 }

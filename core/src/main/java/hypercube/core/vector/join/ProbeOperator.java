@@ -6,7 +6,10 @@ import hypercube.core.vector.RowBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Streams the probe input past a table, which it does not own. */
+/**
+ * Streams the probe input past a table, which it does not own. It gives the rows before one whose key or condition fails, so
+ * a LIMIT that is reached by then meets no error.
+ */
 final class ProbeOperator implements Operator {
     private final JoinKind kind;
     private final Operator probe;
@@ -14,6 +17,11 @@ final class ProbeOperator implements Operator {
     private final BitSet pairedBuildRows;
     private boolean probeHasEnded;
     private int visitedBuildRows;
+
+    /** The batch that failed as a whole, while it has rows from {@code nextRow} on. */
+    private RowBatch failed;
+
+    private int nextRow;
 
     ProbeOperator(JoinKind kind, Operator probe, Candidates candidates) {
         this.kind = kind;
@@ -39,13 +47,22 @@ final class ProbeOperator implements Operator {
     }
 
     private RowBatch startNextBatch() {
-        RowBatch batch = probe.next();
+        RowBatch batch = failed != null && nextRow < failed.size() ? failed.slice(nextRow, ++nextRow) : probe.next();
         if (batch == null) {
             probeHasEnded = true;
             return RowBatch.of(0);
         }
-        candidates.start(batch);
-        return kind.givesPairs() ? nextPairs() : byExistence(batch, candidates.whichHavePartners());
+        try {
+            candidates.start(batch);
+            return kind.givesPairs() ? RowBatch.of(0) : byExistence(batch, candidates.whichHavePartners());
+        } catch (Exception failure) {
+            if (batch.size() <= 1) {
+                throw failure;
+            }
+            failed = batch;
+            nextRow = 0;
+            return RowBatch.of(0);
+        }
     }
 
     private RowBatch nextPairs() {

@@ -36,7 +36,8 @@ final class SpilledJoin implements Operator {
                 join.probeKeys(),
                 withNumber(join.buildKinds()),
                 join.buildKeys(),
-                join.orderColumn());
+                join.orderColumn(),
+                join.alternatives());
         this.probeNumberColumn = join.probeKinds().size();
         this.condition = condition.test() == null
                 ? condition

@@ -24,21 +24,29 @@ public final class KeyChanges {
         return changes;
     }
 
+    /** Marks the rows whose word, or whose being null, differs from the row before. */
+    static void markWords(WordColumn values, long[] changes) {
+        long[] words = values.words();
+        for (int row = 1; row < changes.length; row++) {
+            long difference = words[row] ^ words[row - 1];
+            changes[row] |= (difference | -difference) >>> 63;
+        }
+        boolean[] nulls = values.nulls();
+        for (int row = 1; nulls != null && row < changes.length; row++) {
+            changes[row] |= nulls[row] ^ nulls[row - 1] ? 1 : 0;
+        }
+    }
+
     private static void mark(ValueKind kind, WordColumn values, long[] changes) {
         if (ValueOrder.areWords(kind, values)) {
-            long[] words = values.words();
-            for (int row = 1; row < changes.length; row++) {
-                long difference = words[row] ^ words[row - 1];
-                changes[row] |= (difference | -difference) >>> 63;
-            }
-            boolean[] nulls = values.nulls();
-            for (int row = 1; nulls != null && row < changes.length; row++) {
-                changes[row] |= nulls[row] ^ nulls[row - 1] ? 1 : 0;
-            }
+            markWords(values, changes);
             return;
         }
+        long[] words = values.words();
         for (int row = 1; row < changes.length; row++) {
-            changes[row] |= ValueOrder.equal(kind, values, row - 1, values, row) ? 0 : 1;
+            if (changes[row] == 0 && (words[row] != words[row - 1] || words[row] == 0)) {
+                changes[row] = ValueOrder.equal(kind, values, row - 1, values, row) ? 0 : 1;
+            }
         }
     }
 }

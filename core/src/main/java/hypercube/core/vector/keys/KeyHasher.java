@@ -1,5 +1,6 @@
 package hypercube.core.vector.keys;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
 import hypercube.core.vector.ValueKind;
@@ -23,7 +24,9 @@ public final class KeyHasher {
         for (int key = 0; key < keys.length; key++) {
             WordColumn column = keys[key];
             ValueKind kind = kinds.get(key);
-            if (kind == ValueKind.FLOATING || column.heap() != null) {
+            if (kind != ValueKind.WIDE_DECIMAL && column.heap() != null) {
+                mixStrings(column, hashes);
+            } else if (kind == ValueKind.FLOATING || column.heap() != null) {
                 mixValues(kind, column, hashes);
             } else {
                 mixWords(column.words(), column.nulls(), hashes);
@@ -38,6 +41,28 @@ public final class KeyHasher {
         }
     }
 
+    /** A run of one string, as a shard has them, is read once. */
+    private static void mixStrings(WordColumn column, long[] hashes) {
+        ShortStrings.prefetch(column, hashes.length, new long[hashes.length], 0);
+        long[] locations = column.words();
+        byte[] heap = column.heap();
+        long lastLocation = -1;
+        long before = 0;
+        long after = 0;
+        for (int row = 0; row < hashes.length; row++) {
+            if (column.isNull(row)) {
+                hashes[row] = mix(hashes[row], NULL_WORD);
+                continue;
+            }
+            if (locations[row] != lastLocation || hashes[row] != before) {
+                lastLocation = locations[row];
+                before = hashes[row];
+                after = mixBytes(before, heap, (int) (lastLocation >>> Integer.SIZE), (int) lastLocation);
+            }
+            hashes[row] = after;
+        }
+    }
+
     private static void mixValues(ValueKind kind, WordColumn column, long[] hashes) {
         for (int row = 0; row < hashes.length; row++) {
             if (column.isNull(row)) {
@@ -45,28 +70,26 @@ public final class KeyHasher {
             } else if (kind == ValueKind.FLOATING) {
                 hashes[row] = mix(hashes[row], ValueOrder.floatingRank(column.words()[row]));
             } else if (kind == ValueKind.WIDE_DECIMAL && column.length(row) <= Long.BYTES) {
-                hashes[row] = mix(hashes[row], ValueOrder.unscaled(column, row).longValue());
+                hashes[row] = mix(hashes[row], new Int128().read(column, row).low());
             } else {
                 hashes[row] = mixBytes(hashes[row], column.heap(), column.offset(row), column.length(row));
             }
         }
     }
 
-    private static long mixBytes(long hash, byte[] heap, int offset, int length) {
-        int at = offset;
-        int rest = length;
-        for (; rest >= Long.BYTES; at += Long.BYTES, rest -= Long.BYTES) {
-            hash = mix(hash, (long) WORD.get(heap, at));
+    /** Takes 16 bytes in a step, the last of which may overlap the one before. Both factors depend on the seed. */
+    private static long mixBytes(long seed, byte[] heap, int offset, int length) {
+        if (length < Long.BYTES) {
+            return mix(seed, ShortStrings.asWord(heap, offset, length) << Byte.SIZE | length);
         }
-        long tail = 0;
-        if (at <= heap.length - Long.BYTES) {
-            tail = (long) WORD.get(heap, at) & (1L << Byte.SIZE * rest) - 1;
-        } else {
-            for (int i = 0; i < rest; i++) {
-                tail |= (heap[at + i] & 0xFFL) << Byte.SIZE * i;
-            }
+        long hash = mix(seed, length);
+        int last = offset + length - Long.BYTES;
+        for (int at = offset; at < offset + length; at += 2 * Long.BYTES) {
+            long left = (long) WORD.get(heap, Math.min(at, last)) ^ hash;
+            long right = (long) WORD.get(heap, Math.min(at + Long.BYTES, last)) ^ seed;
+            hash = left * right ^ Math.multiplyHigh(left, right);
         }
-        return mix(hash, tail << Byte.SIZE | rest);
+        return mix(hash, 0);
     }
 
     private static long mix(long hash, long word) {

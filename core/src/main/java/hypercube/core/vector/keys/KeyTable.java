@@ -1,5 +1,7 @@
 package hypercube.core.vector.keys;
 
+import hypercube.core.tile.RangeFilter;
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
@@ -29,6 +31,12 @@ public final class KeyTable {
     private final RowBuffer keys;
     private final long keptHashBits;
     private long[] slots = new long[16];
+
+    /** In place of the slots: 1 more than each key's number, by its distance from the least. The last place is 0. */
+    private int[] byDistance;
+
+    private long leastWord;
+    private int numberOfNull = ABSENT;
 
     public KeyTable(List<ValueKind> kinds) {
         this(kinds, -1L);
@@ -74,7 +82,7 @@ public final class KeyTable {
         int[] newRows = new int[count];
         int newCount = claimSlots(hashes, numbers, newRows);
         RowBatch batch = RowBatch.of(count, columns);
-        if (newCount == count || allMatch(columns, count, numbers, newRows)) {
+        if (newCount == count || allMatch(columns, count, numbers, newCount == 0 ? null : newRows)) {
             keys.addPicked(batch, newRows, newCount);
             return;
         }
@@ -93,6 +101,10 @@ public final class KeyTable {
 
     /** Writes the number of each row's key, or {@link #ABSENT}. While nothing is inserted, any thread may call it. */
     public void find(WordColumn[] columns, int count, int[] numbers) {
+        if (byDistance != null) {
+            findByDistance(columns[0], count, numbers);
+            return;
+        }
         long[] hashes = hash(columns, count, numbers);
         for (int row = 0; row < count; row++) {
             numbers[row] = numberAt(slotOfHash(hashes[row], firstSlot(hashes[row])));
@@ -100,6 +112,35 @@ public final class KeyTable {
         if (!allMatch(columns, count, numbers, null)) {
             for (int row = 0; row < count; row++) {
                 numbers[row] = numberAt(slotOfKey(hashes[row], columns, row));
+            }
+        }
+    }
+
+    /** Nothing may be inserted afterwards. Keys of one word that lie close together are then found without hashing. */
+    public void seal() {
+        if (byDistance != null || !kinds.equals(List.of(ValueKind.EXACT))) {
+            return;
+        }
+        WordColumn stored = keys.column(0).view();
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        for (int key = 0; key < size(); key++) {
+            if (!stored.isNull(key)) {
+                least = Math.min(least, stored.words()[key]);
+                most = Math.max(most, stored.words()[key]);
+            }
+        }
+        if (least > most || Long.compareUnsigned(most - least, 2L * slots.length) >= 0) {
+            return;
+        }
+        slots = new long[0];
+        leastWord = least;
+        byDistance = new int[(int) (most - least) + 2];
+        for (int key = 0; key < size(); key++) {
+            if (stored.isNull(key)) {
+                numberOfNull = key;
+            } else {
+                byDistance[(int) (stored.words()[key] - least)] = key + 1;
             }
         }
     }
@@ -123,6 +164,19 @@ public final class KeyTable {
                 slot = slot + 1 & length - 1;
             }
             slots[slot] = entry(old[i], ((int) old[i] & old.length - 1) - 1);
+        }
+    }
+
+    private void findByDistance(WordColumn column, int count, int[] numbers) {
+        long[] words = column.words();
+        int outside = byDistance.length - 1;
+        for (int row = 0; row < count; row++) {
+            long distance = words[row] - leastWord;
+            long place = distance ^ (distance ^ outside) & -RangeFilter.exceeds(distance, outside);
+            numbers[row] = byDistance[(int) place] - 1;
+        }
+        for (int row = 0; column.nulls() != null && row < count; row++) {
+            numbers[row] = column.nulls()[row] ? numberOfNull : numbers[row];
         }
     }
 
@@ -164,73 +218,86 @@ public final class KeyTable {
 
     /** Whether each row has the key of its number. A key that is new in this batch is still among the batch's rows. */
     private boolean allMatch(WordColumn[] columns, int count, int[] numbers, int[] newRows) {
+        int known = size();
+        int[] rows = new int[count];
+        int[] others = new int[count];
+        int pairs = 0;
+        for (int row = 0; known > 0 && row < count; row++) {
+            rows[pairs] = row;
+            others[pairs] = numbers[row];
+            pairs += (~numbers[row] & numbers[row] - known) >>> 31;
+        }
         boolean match = true;
         for (int key = 0; match && key < columns.length; key++) {
-            WordColumn stored = keys.column(key).view();
-            WordColumn column = columns[key];
-            ValueKind kind = kinds.get(key);
-            match = ValueOrder.areWords(kind, column) && ValueOrder.areWords(kind, stored)
-                    ? wordsMatch(column.words(), stored.words(), count, numbers, newRows)
-                            && nullsMatch(column, stored, count, numbers, newRows)
-                    : valuesMatch(kind, column, stored, count, numbers, newRows);
+            match = areEqual(
+                    kinds.get(key), columns[key], rows, keys.column(key).view(), others, pairs);
+        }
+        pairs = 0;
+        for (int row = 0; newRows != null && row < count; row++) {
+            int first = newRows[Math.max(0, numbers[row] - known)];
+            rows[pairs] = row;
+            others[pairs] = first;
+            pairs += (~(numbers[row] - known) & first - row) >>> 31;
+        }
+        for (int key = 0; match && key < columns.length; key++) {
+            match = areEqual(kinds.get(key), columns[key], rows, columns[key], others, pairs);
         }
         return match;
     }
 
-    private boolean wordsMatch(long[] words, long[] stored, int count, int[] numbers, int[] newRows) {
-        int known = size();
-        long differences = 0;
-        for (int row = 0; row < count; row++) {
-            int number = numbers[row];
-            if (number != ABSENT) {
-                differences |= words[row] ^ (number < known ? stored[number] : words[newRows[number - known]]);
-            }
-        }
-        return differences == 0;
-    }
-
-    /** Given that the words match. Only a word of 0 can be a null's. */
-    private boolean nullsMatch(WordColumn column, WordColumn stored, int count, int[] numbers, int[] newRows) {
+    /** Whether each of the first {@code count} of these rows has the value of its row among the others. */
+    private static boolean areEqual(
+            ValueKind kind, WordColumn column, int[] rows, WordColumn other, int[] others, int count) {
         boolean match = true;
-        for (int row = 0; (column.nulls() != null || stored.nulls() != null) && row < count; row++) {
-            int number = numbers[row];
-            if (column.words()[row] == 0 && number != ABSENT) {
-                match &= column.isNull(row)
-                        == (number < size() ? stored.isNull(number) : column.isNull(newRows[number - size()]));
+        if (ValueOrder.areWords(kind, column) && ValueOrder.areWords(kind, other)) {
+            match = wordsMatch(column.words(), rows, other.words(), others, count);
+        } else if (kind == ValueKind.BYTES) {
+            match = stringsMatch(column, rows, other, others, count);
+        } else {
+            for (int i = 0; i < count; i++) {
+                match &= ValueOrder.equal(kind, column, rows[i], other, others[i]);
             }
         }
-        return match;
+        return match && nullsMatch(column, rows, other, others, count);
     }
 
-    /** A first look at the stored strings, in a loop so short that its cache misses overlap. */
-    private boolean firstBytesMatch(WordColumn column, WordColumn stored, int count, int[] numbers) {
-        long[] locations = new long[count];
-        for (int row = 0; row < count; row++) {
-            locations[row] = numbers[row] != ABSENT && numbers[row] < size() ? stored.words()[numbers[row]] : 0;
-        }
-        var candidates = new WordColumn(locations, null, stored.heap());
-        int differences = 0;
-        for (int row = 0; row < count; row++) {
-            if (candidates.length(row) > 0 && column.length(row) > 0) {
-                differences |= stored.heap()[candidates.offset(row)] ^ column.heap()[column.offset(row)];
-            }
+    private static boolean wordsMatch(long[] words, int[] rows, long[] otherWords, int[] others, int count) {
+        long differences = 0;
+        for (int i = 0; i < count; i++) {
+            differences |= words[rows[i]] ^ otherWords[others[i]];
         }
         return differences == 0;
     }
 
-    private boolean valuesMatch(
-            ValueKind kind, WordColumn column, WordColumn stored, int count, int[] numbers, int[] newRows) {
-        int known = size();
-        boolean match = kind != ValueKind.BYTES
-                || slots.length <= CACHED_SLOTS
-                || firstBytesMatch(column, stored, count, numbers);
-        for (int row = 0; row < count; row++) {
-            int number = numbers[row];
-            if (number >= known) {
-                int first = newRows[number - known];
-                match &= first == row || ValueOrder.equal(kind, column, row, column, first);
-            } else if (number != ABSENT) {
-                match &= ValueOrder.equal(kind, column, row, stored, number);
+    /** The other strings are located, and then touched, in loops so short that their cache misses overlap. */
+    private static boolean stringsMatch(WordColumn column, int[] rows, WordColumn other, int[] others, int count) {
+        long[] locations = new long[count];
+        long[] otherWords = other.words();
+        for (int i = 0; i < count; i++) {
+            locations[i] = otherWords[others[i]];
+        }
+        long[] words = column.words();
+        byte[] heap = column.heap();
+        byte[] otherHeap = other.heap();
+        if (otherHeap != null && otherHeap != heap) {
+            ShortStrings.prefetch(new WordColumn(locations, null, otherHeap), count, new long[count], 0);
+        }
+        boolean match = true;
+        for (int i = 0; i < count; i++) {
+            long location = words[rows[i]];
+            match &= heap == otherHeap && location == locations[i]
+                    || ShortStrings.equal(heap, location, otherHeap, locations[i]);
+        }
+        return match;
+    }
+
+    /** Given that the words or the bytes match. Only the word 0 or an empty string can have passed for a null. */
+    private static boolean nullsMatch(WordColumn column, int[] rows, WordColumn other, int[] others, int count) {
+        long[] words = column.words();
+        boolean match = true;
+        for (int i = column.nulls() == null && other.nulls() == null ? count : 0; i < count; i++) {
+            if ((int) words[rows[i]] == 0) {
+                match &= column.isNull(rows[i]) == other.isNull(others[i]);
             }
         }
         return match;

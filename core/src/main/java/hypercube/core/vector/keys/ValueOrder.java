@@ -1,5 +1,6 @@
 package hypercube.core.vector.keys;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.ValueKind;
 import java.math.BigInteger;
@@ -19,7 +20,9 @@ public final class ValueOrder {
         if (left.isNull(leftRow) || right.isNull(rightRow)) {
             return left.isNull(leftRow) && right.isNull(rightRow);
         }
-        return compare(kind, left, leftRow, right, rightRow) == 0;
+        return kind == ValueKind.BYTES
+                ? ShortStrings.equal(left.heap(), left.words()[leftRow], right.heap(), right.words()[rightRow])
+                : compare(kind, left, leftRow, right, rightRow) == 0;
     }
 
     /** Neither value may be null. */
@@ -49,7 +52,7 @@ public final class ValueOrder {
 
     private static int compareInHeap(ValueKind kind, WordColumn left, int leftRow, WordColumn right, int rightRow) {
         if (kind == ValueKind.WIDE_DECIMAL) {
-            return unscaled(left, leftRow).compareTo(unscaled(right, rightRow));
+            return new Int128().read(left, leftRow).compare(new Int128().read(right, rightRow));
         }
         int leftStart = left.offset(leftRow);
         int rightStart = right.offset(rightRow);

@@ -1,17 +1,20 @@
 package hypercube.core.vector.sort;
 
 import hypercube.core.tile.RadixSorter;
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
+import hypercube.core.vector.keys.Int128;
 import hypercube.core.vector.keys.ValueOrder;
 import hypercube.core.vector.spill.RowBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Orders the rows of a buffer by radix: by the first key, and then each run of ties by the next. Strings count as
- * several keys of seven bytes each. Equal rows keep their order.
+ * several keys of seven bytes each, and wide decimals as two of a word each. Equal rows keep their order.
  */
 public final class RowSorter {
     private static final int PREFIX_BYTES = 7;
@@ -27,12 +30,12 @@ public final class RowSorter {
     private final long[] words;
     private long uncheckedRows;
 
-    private RowSorter(RowBuffer rows, List<SortKey> keys, Runnable checkCancelled) {
+    private RowSorter(int rows, IntFunction<WordColumn> values, List<SortKey> keys, Runnable checkCancelled) {
         this.keys = keys.toArray(SortKey[]::new);
         this.columns = new WordColumn[keys.size()];
-        Arrays.setAll(columns, key -> rows.column(keys.get(key).column()).view());
+        Arrays.setAll(columns, key -> values.apply(keys.get(key).column()));
         this.checkCancelled = checkCancelled;
-        this.radix = new RadixSorter(rows.size());
+        this.radix = new RadixSorter(rows);
         this.order = radix.order();
         this.words = radix.words();
     }
@@ -44,13 +47,22 @@ public final class RowSorter {
 
     /** The rows' numbers, in the order of the keys. */
     public static int[] order(RowBuffer rows, List<SortKey> keys, Runnable checkCancelled) {
-        var sorter = new RowSorter(rows, keys, checkCancelled);
-        sorter.sort(0, rows.size(), 0);
+        return order(rows.size(), column -> rows.column(column).view(), keys, checkCancelled);
+    }
+
+    /** It asks only for the keys' columns. */
+    static int[] order(int rows, IntFunction<WordColumn> values, List<SortKey> keys, Runnable checkCancelled) {
+        var sorter = new RowSorter(rows, values, keys, checkCancelled);
+        sorter.sort(0, rows, 0);
         return sorter.order;
     }
 
     private void sort(int from, int to, int key) {
         if (to - from < 2 || key == keys.length) {
+            return;
+        }
+        if (haveOneWord(columns[key], from, to)) {
+            sort(from, to, key + 1);
             return;
         }
         int nullCount = columns[key].nulls() == null ? 0 : moveNullsAside(from, to, key);
@@ -61,6 +73,29 @@ public final class RowSorter {
             sortValues(from, to - nullCount, key, 0);
             sort(to - nullCount, to, key + 1);
         }
+    }
+
+    /** If so, they have one value, and no string need be read. */
+    private boolean haveOneWord(WordColumn column, int from, int to) {
+        long[] values = column.words();
+        long first = values[order[from]];
+        int end = from + 1;
+        while (end < to && values[order[end]] == first) {
+            end++;
+        }
+        countWork(end - from);
+        return end == to && (first != 0 || column.nulls() == null);
+    }
+
+    private boolean haveSameBytes(WordColumn column, int from, int to) {
+        long[] locations = column.words();
+        long first = locations[order[from]];
+        int end = from + 1;
+        while (end < to && ShortStrings.equal(column.heap(), first, column.heap(), locations[order[end]])) {
+            end++;
+        }
+        countWork(end - from);
+        return end == to;
     }
 
     private int moveNullsAside(int from, int to, int key) {
@@ -79,7 +114,8 @@ public final class RowSorter {
     /** None of these rows is null, and if they are strings, they agree in their first {@code agreedBytes}. */
     private void sortValues(int from, int to, int key, int agreedBytes) {
         boolean inHeap = columns[key].heap() != null;
-        if (inHeap && (keys[key].kind() == ValueKind.WIDE_DECIMAL || agreedBytes == MOST_RADIX_BYTES)) {
+        boolean isDecimal = keys[key].kind() == ValueKind.WIDE_DECIMAL;
+        if (agreedBytes == MOST_RADIX_BYTES) {
             sortByComparing(from, to, key);
             return;
         }
@@ -91,7 +127,8 @@ public final class RowSorter {
             while (end < to && words[end] == words[first]) {
                 end++;
             }
-            if (end - first > 1 && inHeap && (byte) (words[first] ^ flip) > PREFIX_BYTES) {
+            boolean hasMore = isDecimal ? agreedBytes == 0 : (byte) (words[first] ^ flip) > PREFIX_BYTES;
+            if (end - first > 1 && inHeap && hasMore && !haveSameBytes(columns[key], first, end)) {
                 sortValues(first, end, key, agreedBytes + PREFIX_BYTES);
             } else {
                 sort(first, end, key + 1);
@@ -102,7 +139,13 @@ public final class RowSorter {
     private void fillWords(int from, int to, int key, int agreedBytes, long flip) {
         WordColumn column = columns[key];
         long[] values = column.words();
-        if (column.heap() != null) {
+        if (column.heap() != null && keys[key].kind() == ValueKind.WIDE_DECIMAL) {
+            var value = new Int128();
+            for (int i = from; i < to; i++) {
+                value.read(column, order[i]);
+                words[i] = (agreedBytes == 0 ? value.high() : value.low() ^ Long.MIN_VALUE) ^ flip;
+            }
+        } else if (column.heap() != null) {
             for (int i = from; i < to; i++) {
                 words[i] = prefix(column, order[i], agreedBytes) ^ flip;
             }
@@ -121,11 +164,8 @@ public final class RowSorter {
     private static long prefix(WordColumn strings, int row, int skippedBytes) {
         int start = strings.offset(row) + skippedBytes;
         int length = Math.min(PREFIX_BYTES + 1, strings.length(row) - skippedBytes);
-        long prefix = length;
-        for (int i = 0; i < Math.min(length, PREFIX_BYTES); i++) {
-            prefix |= (strings.heap()[start + i] & 0xFFL) << Byte.SIZE * (PREFIX_BYTES - i);
-        }
-        return prefix ^ Long.MIN_VALUE;
+        long bytes = ShortStrings.asWord(strings.heap(), start, Math.min(length, PREFIX_BYTES));
+        return (Long.reverseBytes(bytes) | length) ^ Long.MIN_VALUE;
     }
 
     private void sortByWords(int from, int to) {

@@ -7,12 +7,14 @@ import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
 import hypercube.core.vector.spill.MemoryReservation;
 import hypercube.core.vector.spill.RowBuffer;
+import hypercube.core.vector.stream.ScanOperator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Sorts its input, and gives all of it or only the first rows. Equal rows keep their order, also after a spill.
+ * An input of one batch is not copied, and only its keys are read.
  *
  * <p>With a limit, the buffer is cut back to the limit whenever it has doubled, and the last row that was kept then
  * turns away all that do not come before it. Their other columns are never read.
@@ -85,22 +87,35 @@ public final class SortOperator implements Operator {
     }
 
     private Operator sortInput() {
-        for (RowBatch batch = input.next(); batch != null; batch = input.next()) {
-            context.checkCancelled().run();
-            RowBatch candidates = cutoff == null ? batch : beforeCutoff(batch);
-            if (!reserveFor(candidates.size()) && buffer.size() > 0) {
-                spill();
-            }
-            buffer.add(candidates);
-            if (buffer.size() / 2 >= Math.max(limit, RowBatch.MOST_ROWS / 2)) {
-                cutToLimit();
-            }
+        RowBatch first = input.next();
+        RowBatch batch = first == null ? null : input.next();
+        if (first != null && batch == null && limit == NO_LIMIT) {
+            int[] order = RowSorter.order(first.size(), first::values, keys, context.checkCancelled());
+            return new ScanOperator(List.of(first.take(order, order.length))::iterator, context);
+        }
+        if (first != null) {
+            add(first);
+        }
+        for (; batch != null; batch = input.next()) {
+            add(batch);
         }
         if (runs.isEmpty()) {
             return takeSortedBuffer();
         }
         spill();
         return runs.merge();
+    }
+
+    private void add(RowBatch batch) {
+        context.checkCancelled().run();
+        RowBatch candidates = cutoff == null ? batch : beforeCutoff(batch);
+        if (!reserveFor(candidates.size()) && buffer.size() > 0) {
+            spill();
+        }
+        buffer.add(candidates);
+        if (buffer.size() / 2 >= Math.max(limit, RowBatch.MOST_ROWS / 2)) {
+            cutToLimit();
+        }
     }
 
     private boolean reserveFor(int moreRows) {

@@ -1,5 +1,6 @@
 package hypercube.core.vector.spill;
 
+import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordColumnBuilder;
 import hypercube.core.vector.ValueKind;
@@ -59,6 +60,10 @@ public final class ColumnBuffer {
     /** Appends the first {@code count} values. */
     public void addAll(WordColumn values, int count) {
         makeRoom(count);
+        if ((kind != ValueKind.WIDE_DECIMAL || heap != null) && values.heap() != null) {
+            addStrings(values, null, count);
+            return;
+        }
         if (heap != null || values.heap() != null) {
             for (int row = 0; row < count; row++) {
                 add(values, row);
@@ -75,6 +80,10 @@ public final class ColumnBuffer {
     /** Appends the values of the first {@code count} of these rows. */
     public void addPicked(WordColumn values, int[] rows, int count) {
         makeRoom(count);
+        if ((kind != ValueKind.WIDE_DECIMAL || heap != null) && values.heap() != null) {
+            addStrings(values, rows, count);
+            return;
+        }
         if (heap != null || values.heap() != null) {
             for (int i = 0; i < count; i++) {
                 add(values, rows[i]);
@@ -137,6 +146,52 @@ public final class ColumnBuffer {
         }
     }
 
+    /**
+     * A run of one string stays one, so that those who read it need not compare its bytes.
+     *
+     * @param rows null for the first {@code count}
+     */
+    private void addStrings(WordColumn values, int[] rows, int count) {
+        long[] locations = values.words();
+        boolean[] missing = values.nulls() == null ? null : nulls();
+        if (rows == null) {
+            ShortStrings.prefetch(values, count, words, size);
+        }
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows == null ? i : rows[i];
+            words[size + i] = locations[row];
+            total += (int) locations[row];
+            if (missing != null) {
+                missing[size + i] = values.nulls()[row];
+            }
+        }
+        if (heap == null) {
+            startHeap();
+        }
+        makeHeapRoom(total);
+        long last = 0;
+        for (int end = size + count; size < end; size++) {
+            long location = words[size];
+            int length = (int) location;
+            if (ShortStrings.repeats(location, last)) {
+                words[size] = words[size - 1];
+                continue;
+            }
+            last = location;
+            ShortStrings.copy(values.heap(), (int) (location >>> Integer.SIZE), heap, heapBytes, length);
+            words[size] = length == 0 ? 0 : WordColumn.locate(heapBytes, length);
+            heapBytes += length;
+        }
+    }
+
+    private void makeHeapRoom(long bytes) {
+        if (bytes > heap.length - heapBytes) {
+            heap = Arrays.copyOf(heap, Math.toIntExact(lengthFor(heap.length, heapBytes + bytes)));
+            view = new WordColumn(words, nulls, heap);
+        }
+    }
+
     /** The decimals that were words until now move to the heap. Earlier views keep the words that they had. */
     private void startHeap() {
         heap = new byte[64];
@@ -151,10 +206,7 @@ public final class ColumnBuffer {
     }
 
     private long store(byte[] bytes, int offset, int length) {
-        if (length > heap.length - heapBytes) {
-            heap = Arrays.copyOf(heap, Math.toIntExact(lengthFor(heap.length, (long) heapBytes + length)));
-            view = new WordColumn(words, nulls, heap);
-        }
+        makeHeapRoom(length);
         System.arraycopy(bytes, offset, heap, heapBytes, length);
         heapBytes += length;
         return WordColumn.locate(heapBytes - length, length);

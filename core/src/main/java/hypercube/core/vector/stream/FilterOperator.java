@@ -4,11 +4,19 @@ import hypercube.core.vector.Operator;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.VectorExpression;
 
-/** Gives the rows for which a condition is true. */
+/**
+ * Gives the rows for which a condition is true. If the condition fails for a batch, its rows are tested one at a time and
+ * only as they are asked for, so that a LIMIT which is reached before the failing row meets no error.
+ */
 public final class FilterOperator implements Operator {
     private final Operator input;
     private final VectorExpression condition;
     private final int[] passing = new int[RowBatch.MOST_ROWS];
+
+    /** The batch that failed as a whole, while it has rows from {@code nextRow} on. */
+    private RowBatch failed;
+
+    private int nextRow;
 
     public FilterOperator(Operator input, VectorExpression condition) {
         this.input = input;
@@ -17,8 +25,8 @@ public final class FilterOperator implements Operator {
 
     @Override
     public RowBatch next() {
-        for (RowBatch batch = input.next(); batch != null; batch = input.next()) {
-            int count = condition.select(batch, passing);
+        for (RowBatch batch = read(); batch != null; batch = read()) {
+            int count = select(batch);
             if (count > 0) {
                 return count == batch.size() ? batch : batch.take(passing, count);
             }
@@ -29,5 +37,22 @@ public final class FilterOperator implements Operator {
     @Override
     public void close() {
         input.close();
+    }
+
+    private RowBatch read() {
+        return failed != null && nextRow < failed.size() ? failed.slice(nextRow, ++nextRow) : input.next();
+    }
+
+    private int select(RowBatch batch) {
+        try {
+            return condition.select(batch, passing);
+        } catch (Exception failure) {
+            if (batch.size() == 1) {
+                throw failure;
+            }
+            failed = batch;
+            nextRow = 0;
+            return 0;
+        }
     }
 }

@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * filter drops raises no error here. A value may be computed more than once, so the expressions must be deterministic.
  */
 public final class ProjectOperator implements Operator {
+    private static final int[] ROW_NUMBERS =
+            IntStream.range(0, RowBatch.MOST_ROWS).toArray();
+
     private final Operator input;
     private final List<List<VectorExpression>> projections;
     private RowBatch current;
@@ -37,9 +40,7 @@ public final class ProjectOperator implements Operator {
             if (current == null) {
                 return null;
             }
-            allRows = allRows.length == current.size()
-                    ? allRows
-                    : IntStream.range(0, current.size()).toArray();
+            allRows = allRows.length == current.size() ? allRows : Arrays.copyOf(ROW_NUMBERS, current.size());
         }
         var columns = new ArrayList<BatchColumn>();
         for (VectorExpression value : projections.get(nextProjection)) {

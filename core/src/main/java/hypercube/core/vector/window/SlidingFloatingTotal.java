@@ -31,9 +31,11 @@ final class SlidingFloatingTotal implements FrameAggregator {
                 to = from;
                 total.clear(0);
             }
-            for (; to < ends[i]; to++) {
+            while (to < ends[i]) {
                 int place = values.seek(to);
-                total.add(0, values.values(), place);
+                int count = (int) Math.min(ends[i] - to, values.values().words().length - place);
+                total.add(0, values.values(), place, place + count);
+                to += count;
             }
             total.write(0, results);
         }

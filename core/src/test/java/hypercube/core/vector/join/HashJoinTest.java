@@ -107,6 +107,38 @@ class HashJoinTest {
         assertEquals(3000, testedPairs);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = "NULL_AWARE_ANTI", mode = EnumSource.Mode.EXCLUDE)
+    void alternativeKeysTestOnlyTheirOwnPairsAndChangeNoOrder(JoinKind kind) {
+        var random = new Random(kind.ordinal());
+        var probe = RandomRows.of(random, WORDS, 300, 6000);
+        var build = RandomRows.of(random, WORDS, 12_000, 3000);
+        var either = new PairCondition(
+                pairs -> {
+                    testedPairs += pairs.size();
+                    long[] verdicts = new long[pairs.size()];
+                    Arrays.setAll(verdicts, row -> areEqual(pairs, row, 0, 0) || areEqual(pairs, row, 1, 2) ? 1 : 0);
+                    return new WordColumn(verdicts, null, null);
+                },
+                List.of());
+        var first = new AlternativeKey(new int[] {0}, new int[] {0});
+        var keys = List.of(first, new AlternativeKey(new int[] {1}, new int[] {2}), first);
+        var everyPair =
+                run(new HashJoin(kind, WORDS, new int[0], WORDS, new int[0], 3), probe, build, either, 1L << 40);
+        for (long memoryBytes : new long[] {0, Long.MAX_VALUE}) {
+            testedPairs = 0;
+            var join = new HashJoin(kind, WORDS, new int[0], WORDS, new int[0], 3, keys);
+            assertIterableEquals(everyPair, run(join, probe, build, either, memoryBytes));
+            assertTrue(testedPairs < 300 * 12_000 / 50, testedPairs + " pairs");
+        }
+    }
+
+    private static boolean areEqual(RowBatch pairs, int row, int probeColumn, int buildColumn) {
+        WordColumn own = pairs.values(probeColumn);
+        WordColumn other = pairs.values(WIDTH + buildColumn);
+        return !own.isNull(row) && !other.isNull(row) && own.words()[row] == other.words()[row];
+    }
+
     @Test
     void aBoundThatFailsLeavesTheVerdictToTheCondition() {
         VectorExpression failing = batch -> {

@@ -1,6 +1,6 @@
 package hypercube.spark.recognise.scans
 
-import hypercube.spark.recognise.{CubeJoin, Materialized, SharedSubplan, TableSnapshot}
+import hypercube.spark.recognise.{CubeJoin, Materialized, SharedSubplan, TableSnapshot, UnsharedChoices}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{GlobalLimit, LeafNode, LogicalPlan, Project}
 import org.apache.spark.sql.classic.SparkSession
@@ -33,6 +33,7 @@ private final class ComputedInputs(session: SparkSession) {
   private def stored(part: LogicalPlan, columns: Seq[Attribute]): Option[Materialized] = part match {
     case reader: Materialized => Some(reader)
     case _: CubeJoin => None
+    case limit: GlobalLimit if UnsharedChoices.holdBack(limit) => None
     case limit: GlobalLimit
         if limit.maxRows.exists(_ <= MostRows) && limit.deterministic && PlanInternals.isStorable(limit) =>
       Some(Materialized(limit.output, new SharedSubplan(session, limit)))

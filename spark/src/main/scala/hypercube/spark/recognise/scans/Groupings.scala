@@ -3,6 +3,7 @@ package hypercube.spark.recognise.scans
 import scala.collection.mutable
 
 import hypercube.spark.recognise.TableKey
+import hypercube.spark.recognise.scans.OpenedPlan.tableRows
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, ExprId, Expression}
 import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -70,8 +71,6 @@ object Groupings {
     visit(opened, 0, Nil)
     found.toMap
   }
-
-  private def tableRows(plan: LogicalPlan): Long = OpenedPlan.scansOf(plan).map(_.table.rows).maxOption.getOrElse(0)
 
   private def definitions(columns: Seq[Expression]): Seq[(Attribute, Expression)] = columns.collect {
     case alias: Alias => alias.toAttribute -> alias.child

@@ -1,10 +1,18 @@
 package hypercube.spark.recognise.scans
 
+import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.recognise.BroadcastBlock
+import hypercube.spark.recognise.JoinBlock
 import hypercube.spark.recognise._
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
+
+/** Gives some or all of a table's rows, with columns that are the table's own. */
+trait ScanOfTable extends LeafNode {
+  def table: TableSnapshot
+}
 
 /**
  * A scan of a table that can be laid out. Spark may use one scan in two places of a plan, so each place has a number.
@@ -15,7 +23,7 @@ final case class NumberedScan(number: Int, output: Seq[Attribute])(
     val table: TableSnapshot,
     val written: LogicalPlan,
     val computed: Option[SharedSubplan])
-    extends LeafNode {
+    extends ScanOfTable {
   override protected def otherCopyArgs: Seq[AnyRef] = Seq(table, written, computed)
 }
 
@@ -28,13 +36,12 @@ final case class OpenBlock(children: Seq[LogicalPlan])(val cube: CubeJoin, val b
   override def output: Seq[Attribute] = cube.output
 
   /** By atom, its child below the filters and projections that the block applies by itself. */
-  def inputs: Seq[LogicalPlan] = children.indices.map { atom =>
-    def over(part: LogicalPlan): LogicalPlan =
-      if (part eq block.sources(atom).plan) children(atom) else part.withNewChildren(part.children.map(over))
-    over(joins.inputs(atom))
-  }
+  def inputs: Seq[LogicalPlan] = OpenBlock.inputs(block, children)
 
   def joins: FlattenedJoins = block.joins
+
+  /** The input from which all the others hang as a tree, if those are known to be small enough to copy. */
+  def staying: Option[Int] = cube.getTagValue(BroadcastBlock.CouldStay)
 
   override protected def otherCopyArgs: Seq[AnyRef] = Seq(cube, block)
 
@@ -42,9 +49,25 @@ final case class OpenBlock(children: Seq[LogicalPlan])(val cube: CubeJoin, val b
     OpenBlock(others)(cube, block)
 }
 
+object OpenBlock {
+
+  /** The block's inputs, with these in place of its atoms' sources. */
+  def inputs(block: MultiJoin, sources: Seq[LogicalPlan]): Seq[LogicalPlan] = sources.indices.map { atom =>
+    def over(part: LogicalPlan): LogicalPlan =
+      if (part eq block.sources(atom).plan) sources(atom)
+      else
+        part.withNewChildren(part.children.map(over)) match {
+          case Project(columns, child) => Project(columns.filter(_.references.subsetOf(child.outputSet)), child)
+          case other => other
+        }
+    over(block.joins.inputs(atom))
+  }
+}
+
 /** Turns an optimised plan into one tree that shows every scan whose rows may be thinned, also those inside blocks. */
 final class OpenedPlan private (session: SparkSession) {
   private val inputs = new ComputedInputs(session)
+  private val mayProbe = HypercubeSettings.mayProbe(session.sessionState.conf)
   private var scans = 0
 
   /**
@@ -60,15 +83,18 @@ final class OpenedPlan private (session: SparkSession) {
       isJoined: Boolean,
       unread: AttributeSet = AttributeSet.empty): LogicalPlan = plan match {
     case cube: CubeJoin => openBlock(cube)
-    // Its survivors would have to move, which is worth it only where a join above may thin them.
+    // Unless it can run as probes its survivors would have to move, which is worth it only where a join above may thin them.
     case joins: BroadcastJoins =>
       joins.onAGrid
-        .filter(_ => mayMove && isJoined)
+        .filter(_ => mayMove && (isJoined || ProbeOrder.isAllowedIn(session)))
         .map(open(_, mayMove, isJoined))
-        .filter(OpenedPlan.scansOf(_).nonEmpty)
+        .filter(opened => OpenedPlan.scansOf(opened).nonEmpty && (isJoined || canProbe(opened.children.head)))
         .getOrElse(joins)
+    case loop: UnionLoop if mayMove && mayProbe =>
+      loop.mapChildren(withScansNumbered)
     case _: UnionLoop | _: WithCTE => plan
     case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output.filterNot(unread.contains), isJoined) else leaf
+    case LargeScreen(byKeys) if mayMove && mayProbe => open(byKeys, mayMove, isJoined)
     case _: Sample => plan.mapChildren(open(_, mayMove = false, isJoined))
     case _ =>
       Option.when(mayMove && isJoined)(plan).flatMap(computed(_, plan.output)).getOrElse {
@@ -83,8 +109,27 @@ final class OpenedPlan private (session: SparkSession) {
       }
   }
 
+  private object LargeScreen {
+    private lazy val fewRows = HypercubeSettings.tuning(session.sessionState.conf).fewRows
+
+    def unapply(join: Join): Option[LogicalPlan] = ScreensByKey.of(join, fewRows)
+  }
+
+  private def canProbe(opened: LogicalPlan): Boolean = PartialFunction.cond(opened) { case block: OpenBlock =>
+    new ProbeOrder(block, _ => Double.PositiveInfinity).fromLargest.isDefined
+  }
+
+  /** A recursion runs its terms more than once, so their blocks and computed inputs stay as they are. */
+  private def withScansNumbered(term: LogicalPlan): LogicalPlan = term match {
+    case _: JoinBlock | _: Sample | _: WithCTE => term
+    case _ if !term.expressions.forall(_.deterministic) => term
+    case leaf: LeafNode => numbered(leaf, leaf.output, isJoined = false)
+    case _ => term.mapChildren(withScansNumbered)
+  }
+
   private def numbered(leaf: LogicalPlan, columns: Seq[Attribute], isJoined: Boolean): LogicalPlan =
     TableSnapshot.of(leaf) match {
+      case _ if UnsharedChoices.holdBack(leaf) => leaf
       case Some(table) if columns.forall(table.ordinalOf(_).isDefined) =>
         scans += 1
         NumberedScan(scans - 1, columns)(table, leaf, None)
@@ -121,7 +166,19 @@ object OpenedPlan {
     else Project(PlanInternals.asColumns(plan.output, input.output), plan)
   }
 
+  /**
+   * Whether the plan does no more than pick rows and columns. It then reads its files, as the scans that build a layout
+   * must.
+   */
+  def onlyScans(plan: LogicalPlan): Boolean = plan.find {
+    case _: JoinBlock | _: OpenBlock | _: Join | _: Aggregate | _: Window | _: Sort | _: UnionLoop => true
+    case _ => false
+  }.isEmpty
+
   def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }
+
+  /** The rows of the largest table that it scans. */
+  def tableRows(opened: LogicalPlan): Long = scansOf(opened).map(_.table.rows).maxOption.getOrElse(0)
 
   /** Those that the plan may read, as far as can be told without opening it. */
   def tablesOf(plan: LogicalPlan): Seq[TableSnapshot] = leavesOf(plan).flatMap {

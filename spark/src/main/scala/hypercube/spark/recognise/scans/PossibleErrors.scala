@@ -6,13 +6,13 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.ColumnExtremes
 import hypercube.spark.codegen.WordTypes
-import hypercube.spark.recognise.{FlattenedJoins, ReadersGuards, TableSnapshot}
+import hypercube.spark.recognise._
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
 import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans.LeftSingle
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.types.{DateType, Decimal, DecimalType}
+import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, DoubleType, NumericType}
 
 /**
  * Tells which steps of an opened plan may raise an error on some row, whichever of the tables' rows it is made from.
@@ -51,8 +51,12 @@ final class PossibleErrors(extremesOf: (TableSnapshot, Int) => Option[ColumnExtr
 
   /** For a block, its tuples. */
   private def mostRows(plan: LogicalPlan): Double = plan match {
-    case scan: NumberedScan if scan.computed.isEmpty => scan.table.rows.toDouble
+    case scan: NumberedScan => scan.computed.fold(scan.table.rows.toDouble)(stage => of(stage.optimised).rows)
+    case Materialized(_, stage) => of(stage.optimised).rows
     case block: OpenBlock => ofAll(block.inputs).rows
+    case cube: CubeJoin => ofAll(cube.block.joins.inputs).rows
+    case leaf: LeafNode => TableSnapshot.of(leaf).fold(Double.PositiveInfinity)(_.rows.toDouble)
+    case _: BroadcastJoins | _: BroadcastInput | _: OptimizerBarrier => ofAll(plan.children).rows
     case union: Union => union.children.map(of(_).rows).sum
     case Expand(projections, _, child) => projections.size * of(child).rows
     case _: Project | _: Filter | _: Sort | _: Window | _: WindowGroupLimit | _: Join => ofAll(plan.children).rows
@@ -61,17 +65,15 @@ final class PossibleErrors(extremesOf: (TableSnapshot, Int) => Option[ColumnExtr
   }
 
   private def ofOutput(plan: LogicalPlan): Seq[Double] = plan match {
-    case scan: NumberedScan =>
-      scan.output.map { column =>
-        extremesOf(scan.table, scan.table.ordinalOf(column).get)
-          .filter(_ => Magnitudes.isMeasured(column.dataType))
-          .map(words => if (words.least > words.greatest) 0 else words.greatest.toDouble.max(-words.least.toDouble))
-          .fold(Magnitudes.Unknown.of(column))(Magnitudes.ofWord(_, column.dataType))
-      }
-    // A block's totals are only ever added up, so they count as those of one tuple.
-    case block: OpenBlock =>
-      val tuple = block.block.output
-      block.cube.totals.fold[Seq[Expression]](tuple)(_.ofOne(tuple)).map(ofAll(block.inputs).of)
+    case scan: NumberedScan if scan.computed.nonEmpty =>
+      val stored = ofStage(scan.computed.get)
+      scan.output.map(column => stored(scan.table.ordinalOf(column).get))
+    case scan: NumberedScan => scan.output.map(ofColumn(Some(scan.table), _))
+    case Materialized(_, stage) => ofStage(stage)
+    case block: OpenBlock => ofBlock(block.cube, block.block, block.inputs)
+    case cube: CubeJoin => ofBlock(cube, cube.block, cube.block.joins.inputs)
+    case leaf: LeafNode => leaf.output.map(ofColumn(TableSnapshot.of(leaf), _))
+    case _: BroadcastJoins | _: BroadcastInput | _: OptimizerBarrier => plan.output.map(ofAll(plan.children).of)
     case union: Union => union.children.map(branch => branch.output.map(of(branch).of)).transpose.map(_.max)
     case Expand(projections, _, child) => projections.map(_.map(of(child).of)).transpose.map(_.max)
     case Project(columns, child) => columns.map(of(child).of)
@@ -81,6 +83,19 @@ final class PossibleErrors(extremesOf: (TableSnapshot, Int) => Option[ColumnExtr
     case _: Filter | _: Sort | _: WindowGroupLimit => plan.output.map(ofAll(plan.children).of)
     case _ => plan.output.map(Magnitudes.Unknown.of)
   }
+
+  /** A stage's plan has not been opened, so its blocks and tables are seen as Spark has them. */
+  private def ofStage(stage: SharedSubplan): Seq[Double] = stage.optimised.output.map(of(stage.optimised).of)
+
+  /** A block's totals are only ever added up, so they count as those of one tuple. */
+  private def ofBlock(cube: CubeJoin, block: MultiJoin, inputs: Seq[LogicalPlan]): Seq[Double] =
+    cube.totals.fold[Seq[Expression]](block.output)(_.ofOne(block.output)).map(ofAll(inputs).of)
+
+  private def ofColumn(table: Option[TableSnapshot], column: Attribute): Double = table
+    .flatMap(own => own.ordinalOf(column).flatMap(extremesOf(own, _)))
+    .filter(_ => Magnitudes.isMeasured(column.dataType) && WordTypes.hold(column.dataType))
+    .map(words => if (words.least > words.greatest) 0 else words.greatest.toDouble.max(-words.least.toDouble))
+    .fold(Magnitudes.Unknown.of(column))(Magnitudes.ofWord(_, column.dataType))
 }
 
 object PossibleErrors {
@@ -99,9 +114,19 @@ object PossibleErrors {
     case _: UnscaledValue | _: MakeDecimal | Sum(_: UnscaledValue, _) => true
     case Cast(AggregateExpression(Sum(_: MakeDecimal, _), _, _, _, _), _: DecimalType, _, _) => true
 
+    case Divide(_, divisor, _) if isNeverZero(divisor) =>
+      operator.dataType == DoubleType || magnitudes.fits(operator).contains(true)
     case division: DivModLike if !isPositive(division.right) => false
     case _: IntegralDivide => WordTypes.areIntegers(operator.children.head.dataType)
     case _ => magnitudes.fits(operator).getOrElse(ReadersGuards.isHarmless(operator))
+  }
+
+  /** As `nullif(x, 0)` is. */
+  private def isNeverZero(value: Expression): Boolean = PartialFunction.cond(value) {
+    case Cast(number, to, _, _) if Cast.canUpCast(number.dataType, to) || to == DoubleType => isNeverZero(number)
+    case If(EqualTo(tested, zero: Literal), Literal(null, _), number) =>
+      number.dataType.isInstanceOf[NumericType] && tested.semanticEquals(number) && zero == Literal.default(
+        zero.dataType)
   }
 
   private def isPositive(value: Expression): Boolean = PartialFunction.cond(value) {

@@ -18,7 +18,10 @@ final case class ScanGraph(
     lookups: Seq[HopLookup],
     bounds: Seq[AtomBound],
     quorums: Seq[HopQuorum]) {
-  def isEmpty: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
+  def isEmpty: Boolean = atoms.isEmpty
+
+  /** Whether it joins nothing and groups nothing by a column, so that any copy of its tables serves it. */
+  def onlyScans: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
 }
 
 object ScanGraph {

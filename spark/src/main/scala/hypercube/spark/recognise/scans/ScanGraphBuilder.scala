@@ -31,7 +31,8 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
         rules.obstacles.get(table.scan.number).map(_.nodeName),
         groupings.get(table.scan.number).filter(_ => table.isRead))
     }
-    ScanGraph(atoms, joins.result(), rules.lookups.toSeq.flatMap(lookup), bounds.result(), quorums.result())
+    val lookups = rules.lookups.toSeq.flatMap(lookup) ++ rules.stageLookups.map(ofStage)
+    ScanGraph(atoms, joins.result(), lookups, bounds.result(), quorums.result())
   }
 
   private def witnessesOf(conjunction: Conjunction): Seq[Witness] = conjunction.witnesses.toSeq.flatMap {
@@ -119,6 +120,13 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
   private def lookup(keys: Seq[(Expression, Expression)]): Option[HopLookup] = {
     val (sources, targets) = keys.flatMap { case (own, other) => symbolIn(own).zip(symbolIn(other)) }.unzip
     Option.when(sources.nonEmpty)(HopLookup(hopsOf(sources.zipWithIndex), hopsOf(targets.zipWithIndex)))
+  }
+
+  /** The readers are alternatives, as the branches of a union are. */
+  private def ofStage(lookup: StageLookup): HopLookup = {
+    def hops(keys: Seq[Option[Expression]]) =
+      hopsOf(keys.zipWithIndex.flatMap { case (key, variable) => key.flatMap(symbolIn).map(_ -> variable) })
+    HopLookup(Seq(UnionHop(lookup.readers.map(hops))), hops(lookup.groups))
   }
 
   /** @param symbols each with the number of its variable */

@@ -1,17 +1,24 @@
 package hypercube.spark.recognise.scans
 
 import hypercube.spark.codegen.WordTypes
-import hypercube.spark.recognise.FlattenedJoins.{defined, isPlain, substitute}
-import hypercube.spark.recognise.{TableKey, TableSnapshot}
+import hypercube.spark.recognise.FlattenedJoins.{conjuncts, defined, isPlain, substitute}
+import hypercube.spark.recognise.{JoinEquality, Materialized, OptimizerBarrier, TableKey, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter}
+import org.apache.spark.sql.types.{StringType, TimestampType}
 
 /**
  * How a join finds a row's partners in a table, which bounds how many they can be.
  *
  * @param period if a partner's period must also hold one of the row's values, as a price's must hold the day of a sale
  */
-final case class TableProbe(table: TableSnapshot, key: TableKey, period: Option[TableProbe.Period])
+final case class TableProbe(table: TableSnapshot, key: TableKey, period: Option[TableProbe.Period]) {
+
+  /** For a table that this plan computes: the probes into its own tables that find the same rows. */
+  private[spark] def into(definition: LogicalPlan): Option[Seq[TableProbe]] =
+    TableProbe.into(definition, TableProbe.Ends(key.columns.map(part => definition.output(part._1)), Nil))
+}
 
 object TableProbe {
 
@@ -19,7 +26,7 @@ object TableProbe {
   final case class Period(first: Int, last: Int, excludesLast: Boolean)
 
   /** Those by which rows with the `fixed` columns find their partners in all the inputs. None if one has no such bound. */
-  private[scans] def of(
+  private[spark] def of(
       fixed: AttributeSet,
       inputs: Seq[LogicalPlan],
       conditions: Seq[Expression]): Option[Seq[TableProbe]] =
@@ -39,7 +46,7 @@ object TableProbe {
       Ends(keys.map(traced), periods.map { case (first, last, isStrict) => (traced(first), traced(last), isStrict) })
     }
 
-    def fixes(column: Attribute): Boolean = keys.exists(column.semanticEquals)
+    def fixes(column: Expression): Boolean = keys.exists(key => column.semanticEquals(uncast(key)))
   }
 
   private def endsIn(conditions: Seq[Expression], isFixed: Expression => Boolean): Ends = {
@@ -57,14 +64,40 @@ object TableProbe {
     Ends(equal.collect { case (key, value) if isFixed(value) => key }, periods)
   }
 
+  /** Without the casts that keep different values apart. */
+  private def uncast(key: Expression): Expression = key match {
+    case Cast(time, TimestampType, Some("UTC"), _) if WordTypes.areTimes(time.dataType) => uncast(time)
+    case _ => JoinEquality.narrow(key)
+  }
+
+  private def keepsOneRow(condition: Expression, window: Window): Boolean = window.windowExpressions.exists {
+    case number @ Alias(WindowExpression(_: RowNumber, _), _) =>
+      conjuncts(condition).exists(_.semanticEquals(EqualTo(number.toAttribute, Literal(1))))
+    case _ => false
+  }
+
   /** It is empty for an aggregate, which has one row for each value of its keys. */
   private def into(input: LogicalPlan, ends: Ends): Option[Seq[TableProbe]] = input match {
-    case Filter(_, child) => into(child, ends)
+    case Filter(condition, window: Window)
+        if keepsOneRow(condition, window) && window.partitionSpec.forall(ends.fixes) =>
+      Some(Nil)
+    case _: Filter | _: Window | _: WindowGroupLimit | _: OptimizerBarrier | Join(_, _, LeftExistence(_), _, _) =>
+      into(input.children.head, ends)
+    case Join(left, right, LeftOuter, condition, _) =>
+      for (own <- into(left, ends); others <- of(left.outputSet, Seq(right), condition.toSeq.flatMap(conjuncts)))
+        yield own ++ others
+    case Materialized(output, stage) =>
+      into(stage.optimised, Ends(output.indices.filter(at => ends.fixes(output(at))).map(stage.optimised.output), Nil))
     case Project(columns, child) => into(child, ends.below(columns))
     case Aggregate(groups, columns, _, _) =>
       Option
         .when(groups.forall(PartialFunction.cond(_) { case group: Attribute => ends.below(columns).fixes(group) }))(Nil)
-    case scan: NumberedScan =>
+    case LocalRelation(output, rows, _, _) =>
+      val parts = output.indices.filter(at => ends.fixes(output(at))).filter { at =>
+        WordTypes.areExact(output(at).dataType) || output(at).dataType == StringType
+      }
+      Option.when(rows.distinctBy(row => parts.map(at => row.get(at, output(at).dataType))).size == rows.size)(Nil)
+    case scan: ScanOfTable =>
       def ordinalOf(end: Expression): Option[Int] = end match {
         case Coalesce(column +: _) => ordinalOf(column)
         case _ => scan.output.find(end.semanticEquals).flatMap(scan.table.ordinalOf)

@@ -3,7 +3,7 @@ package hypercube.spark.recognise.scans
 import scala.collection.mutable
 
 import hypercube.spark.recognise.FlattenedJoins.{conjuncts, isPlain, substitute}
-import hypercube.spark.recognise.OptimizerBarrier
+import hypercube.spark.recognise.{OptimizerBarrier, SharedSubplan}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans._
@@ -30,6 +30,11 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
 
   /** By scan, the nearest operator above it that nothing passes. */
   val obstacles = mutable.Map.empty[Int, LogicalPlan]
+
+  /** For the stages whose readers need only some of their groups. */
+  val stageLookups = mutable.ArrayBuffer.empty[StageLookup]
+
+  private val demands = new StageDemands(opened)
 
   apart(opened, Set.empty, mayFail = false)
 
@@ -59,8 +64,18 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
     case _ if !plan.expressions.forall(_.deterministic) => opaque(plan, reader)
     case join: Join if !join.duplicateResolved => opaque(plan, reader)
 
+    // A stage must give the groups that any of its readers can need, and those are found as a window's partitions are.
+    case wanted: WantedGroups =>
+      apart(demands.asWitnesses(wanted.readers.query), Set.empty, mayFail = false)
+      for ((stage, own) <- demands.stagesAbove) lookUpGroups(stage, demands.asWitnesses(own))
+      lookUpGroups(wanted.stage, wanted.child)
+      KnownColumns(Map.empty)
+    case scan: NumberedScan if StageDemands.isOnlyAWitness(scan) && scan.computed.nonEmpty =>
+      demands.copyFor(scan, reader.isRead).fold(KnownColumns(Map.empty))(visit(_, reader))
+    case grouping: UnaryNode if demands.isAwaitedAt(grouping) => demanding(grouping, reader)
+
     case scan: NumberedScan =>
-      val witness = new TableWitness(scan, reader.isRead)
+      val witness = new TableWitness(scan, reader.isRead && !StageDemands.isOnlyAWitness(scan))
       reader.conjunction.witnesses += witness
       KnownColumns(scan.output.map(_.exprId).zip(witness.symbols).toMap)
 
@@ -146,11 +161,8 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
    * which every column is a key.
    */
   private def grouped(aggregate: Aggregate, reader: Reader): KnownColumns = {
-    val (aggregated, keys) = aggregate.aggregateExpressions.partition(_.exists(_.isInstanceOf[AggregateExpression]))
-    val plain = AttributeSet(aggregate.groupingExpressions.collect { case UniformKey(key) =>
-      key
-    })
-    val passed = keys.filter(_.references.subsetOf(plain))
+    val aggregated = aggregate.aggregateExpressions.filter(isAggregated)
+    val passed = passedBy(aggregate)
     val icebergs = IcebergRules.of(aggregate, reader.floors)
     val ofWindows = IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
     val isThinned = passed.exists(key => reader.tested(key.exprId)) || icebergs.nonEmpty || ofWindows.nonEmpty
@@ -160,6 +172,27 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
       computed(passed, visit(aggregate.child, below.copy(floors = below.floors ++ ofWindows)))
     }
   }
+
+  /** Finds witnesses for the rows that one reader needs of a stage's grouping, and notes their keys. */
+  private def demanding(grouping: UnaryNode, reader: Reader): KnownColumns = {
+    val passed = grouping match {
+      case aggregate: Aggregate => passedBy(aggregate)
+      case _ => grouping.child.output
+    }
+    val below = reader.below(passed).copy(isRead = false, floors = Map.empty)
+    val rows = visit(grouping.child, below)
+    val needsFew = below.tested.nonEmpty && !reader.mayFail
+    demands.add(grouping, keysOf(grouping).map(rows.values.get(_).filter(_ => needsFew)))
+    computed(passed, rows)
+  }
+
+  private def lookUpGroups(stage: SharedSubplan, plan: LogicalPlan): Unit =
+    demands.keysOf(stage).zip(WantedGroups.groupingOf(plan)) match {
+      case Some((readers, grouping)) =>
+        val (_, whole) = apart(grouping.child, keysOf(grouping).toSet, mayFail = false)
+        stageLookups += StageLookup(readers, keysOf(grouping).map(whole.values.get))
+      case None => apart(plan, Set.empty, mayFail = false)
+    }
 
   /**
    * A window gives each row of its input, with values that depend on the row's whole partition. If the plan above tests
@@ -223,6 +256,22 @@ private object WitnessRules {
       if (icebergs.isEmpty) this else copy(tested = tested ++ keys)
     }
   }
+
+  private def keysOf(grouping: UnaryNode): Seq[ExprId] = {
+    val keys = PartialFunction.condOpt(grouping) {
+      case aggregate: Aggregate => aggregate.groupingExpressions
+      case window: Window => window.partitionSpec
+    }
+    keys.toSeq.flatten.collect { case UniformKey(key) => key.exprId }
+  }
+
+  /** The columns that are computed from a group's keys alone. */
+  private def passedBy(aggregate: Aggregate): Seq[NamedExpression] = {
+    val keys = keysOf(aggregate).toSet
+    aggregate.aggregateExpressions.filter(column => !isAggregated(column) && idsIn(Seq(column)).subsetOf(keys))
+  }
+
+  private def isAggregated(column: Expression): Boolean = column.exists(_.isInstanceOf[AggregateExpression])
 
   private def idsIn(expressions: Seq[Expression]): Set[ExprId] = expressions.flatMap(_.references).map(_.exprId).toSet
 

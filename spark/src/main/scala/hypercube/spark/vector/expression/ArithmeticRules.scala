@@ -13,6 +13,7 @@ import hypercube.spark.vector.expression.Numbers.{digits, narrowed}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
+import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_DAY
 import org.apache.spark.sql.types._
 
 /**
@@ -45,6 +46,11 @@ private final class ArithmeticRules(compile: Expression => VectorExpression) {
     case MultiplyDTInterval(interval, count) if WordTypes.areIntegers(count.dataType) =>
       IntegerKernels.multiply(compile(interval), compile(count))
     case UnscaledValue(child) if WordTypes.areExact(child.dataType) => compile(child)
+    case Rounding(child, places, _) if places >= 0 => compile(child)
+    case Rounding(child, places, halves) =>
+      val rounded = DecimalKernels.roundToTens(operand(child), -places, digits(LongType), halves)
+      IntegerKernels.within(rounded, Long.MinValue, Long.MaxValue)
+    case ExtractANSIIntervalDays(interval) => IntegerKernels.divide(compile(interval), Constant.of(MICROS_PER_DAY))
     case BitwiseAnd(left, right) => IntegerKernels.apply(compile(left), compile(right), _ & _)
     case BitwiseOr(left, right) => IntegerKernels.apply(compile(left), compile(right), _ | _)
     case BitwiseXor(left, right) => IntegerKernels.apply(compile(left), compile(right), _ ^ _)
@@ -64,11 +70,18 @@ private final class ArithmeticRules(compile: Expression => VectorExpression) {
     case Exp(child) => FloatingKernels.apply(compile(child), StrictMath.exp)
     case Log(child) => logarithm(child, StrictMath.log)
     case Log10(child) => logarithm(child, StrictMath.log10)
+    case Log2(child) => logarithm(child, StrictMath.log(_) / StrictMath.log(2))
+    case Sin(child) => FloatingKernels.apply(compile(child), Math.sin)
+    case Cos(child) => FloatingKernels.apply(compile(child), Math.cos)
+    case Asin(child) => FloatingKernels.apply(compile(child), Math.asin)
+    case Acos(child) => FloatingKernels.apply(compile(child), Math.acos)
+    case ToRadians(child) => FloatingKernels.apply(compile(child), Math.toRadians)
+    case Signum(child) if child.dataType == DoubleType => FloatingKernels.apply(compile(child), Math.signum(_))
     case Pow(base, exponent) => FloatingKernels.power(compile(base), compile(exponent))
     case NormalizeNaNAndZero(child) =>
       FloatingKernels.apply(compile(child), value => if (value.isNaN) Double.NaN else value + 0.0)
     case Rounding(child, places, halves)
-        if child.dataType == DoubleType && places <= FloatingKernels.MOST_EXACT_DIGITS =>
+        if child.dataType == DoubleType && places.abs <= FloatingKernels.MOST_EXACT_DIGITS =>
       FloatingKernels.round(compile(child), places, halves)
     case MathCall("floor", child) => FloatingKernels.apply(compile(child), Math.floor)
     case MathCall("ceil", child) => FloatingKernels.apply(compile(child), Math.ceil)
@@ -83,6 +96,10 @@ private final class ArithmeticRules(compile: Expression => VectorExpression) {
     case UnaryMinus(child, _) =>
       DecimalKernels.subtract(new Operand(Constant.of(0), result.scale), operand(child), result)
     case Abs(child, _) => DecimalKernels.abs(operand(child), result)
+    case call @ Remainder(left, right, _) =>
+      DecimalKernels.remainder(operand(left), new Operand(divisor(call), digits(right.dataType).scale), result)
+    case Rounding(child, places, halves) if places < 0 =>
+      DecimalKernels.roundToTens(operand(child), -places, result, halves)
     case Rounding(child, _, halves) => DecimalKernels.rescale(operand(child), result, halves)
     case Floor(child) => DecimalKernels.rescale(operand(child), result, RoundingMode.FLOOR)
     case Ceil(child) => DecimalKernels.rescale(operand(child), result, RoundingMode.CEILING)
@@ -125,8 +142,10 @@ private final class ArithmeticRules(compile: Expression => VectorExpression) {
 
   private object Rounding {
     def unapply(call: Expression): Option[(Expression, Int, RoundingMode)] = PartialFunction.condOpt(call) {
-      case Round(child, IntegerLiteral(places), _) if places >= 0 => (child, places, RoundingMode.HALF_UP)
-      case BRound(child, IntegerLiteral(places), _) if places >= 0 => (child, places, RoundingMode.HALF_EVEN)
+      case Round(child, IntegerLiteral(places), _) if places >= -DecimalKernels.WORD_DIGITS =>
+        (child, places, RoundingMode.HALF_UP)
+      case BRound(child, IntegerLiteral(places), _) if places >= -DecimalKernels.WORD_DIGITS =>
+        (child, places, RoundingMode.HALF_EVEN)
     }
   }
 

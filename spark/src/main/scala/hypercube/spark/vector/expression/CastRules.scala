@@ -28,6 +28,7 @@ private final class CastRules(compile: Expression => VectorExpression) {
     case (from, to) if areIntegers(from) && areIntegers(to) || areFloating(from) && areFloating(to) => narrowed(_, to)
     case (from, BooleanType) if areIntegers(from) => value => Logic.not(new InRange(value, 0, 0))
     case (from, StringType) if areIntegers(from) => TextKernels.digits
+    case (StringType, to) if areIntegers(to) => value => narrowed(TextKernels.toInteger(value), to)
     case (from, FloatType) if areIntegers(from) => FloatingKernels.floatOfInteger
     case (from, DoubleType) if isFixedPoint(from) => FloatingKernels.ofDecimal(_, digits(from).scale)
     case (from, to: DecimalType) if isFixedPoint(from) => rescaled(_, digits(from).scale, to, RoundingMode.HALF_UP)

@@ -42,6 +42,15 @@ object CompiledExpression {
       s"the results of ${call.prettyName} may be too large to hold for a whole batch"
   }
 
+  /** The same for a pipeline, which may compute a value several times or not at all. */
+  def obstacleInPipeline(expression: Expression): Option[String] = obstacle(expression).orElse {
+    expression.collectFirst {
+      case call
+          if call.isInstanceOf[UserDefinedExpression] || !call.deterministic && call.children.forall(_.deterministic) =>
+        s"${call.prettyName} must be computed exactly once for each row"
+    }
+  }
+
   private final class Assembler(partition: Int, checkCancelled: Runnable) extends PredicateHelper {
     private val kernels = new KernelCompiler(checkCancelled)
 

@@ -1,18 +1,19 @@
 package hypercube.spark.vector.expression
 
+import hypercube.spark.limits.BoundedValue
 import scala.collection.mutable
 
-import hypercube.core.vector.VectorExpression
+import hypercube.core.vector.{RowBatch, ValueKind, VectorExpression}
 import hypercube.core.vector.expression.{InputColumn, OncePerEntry, OncePerInput}
 import hypercube.spark.codegen.WordTypes
 import hypercube.spark.vector.ValueKinds
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution
-import org.apache.spark.sql.types.{DecimalType, UserDefinedType}
+import org.apache.spark.sql.types.{DateType, DecimalType, TimestampType, UserDefinedType}
 
 /**
  * Translates a bound, deterministic expression into kernels. A call that has none runs as Spark's generated code,
- * together with its arguments. The result declines any batch in which something fails.
+ * together with those of its arguments that kernels do not cover. The result declines any batch in which something fails.
  */
 final class KernelCompiler(checkCancelled: Runnable) {
   private val generated = mutable.Buffer.empty[Expression]
@@ -20,6 +21,7 @@ final class KernelCompiler(checkCancelled: Runnable) {
     new ConditionRules(compile).rule,
     new ArithmeticRules(compile).rule,
     new CastRules(compile).rule,
+    new HashRules(compile).rule,
     new TimeRules(compile).rule,
     new TextRules(compile, generatedPart).rule
   ).reduce(_.orElse(_))
@@ -53,8 +55,42 @@ final class KernelCompiler(checkCancelled: Runnable) {
   private def call(expression: Expression): VectorExpression =
     Some(expression).filter(hasOrdinaryTypes).collect(rules).getOrElse {
       generated += expression
-      generatedPart(expression)
+      overKernels(withCoarseArguments(expression))
     }
+
+  /** Arguments repeat more often than the columns that they come from, as a day does than a time. */
+  private def overKernels(call: Expression): VectorExpression = {
+    val mayBeSplit = call.nullIntolerant && !call.isInstanceOf[BoundedValue]
+    val arguments =
+      call.children.distinct.filter(_ => mayBeSplit).flatMap(child => whollyKernels(child).map(child -> _))
+    if (arguments.isEmpty) generatedPart(call)
+    else {
+      val rest = generatedPart(call.mapChildren { child =>
+        arguments.indexWhere(_._1 == child) match {
+          case -1 =>
+            child.transformUp { case read: BoundReference => read.copy(ordinal = arguments.size + read.ordinal) }
+          case place => BoundReference(place, child.dataType, child.nullable)
+        }
+      })
+      batch => rest.evaluate(RowBatch.of(batch.size, arguments.map(_._2.evaluate(batch)): _*).beside(batch))
+    }
+  }
+
+  private def whollyKernels(argument: Expression): Option[VectorExpression] = {
+    val isComputed = argument.children.nonEmpty && ExpressionInputs(argument).columns.nonEmpty
+    lazy val apart = new KernelCompiler(checkCancelled)
+    Option
+      .when(isComputed && ValueKinds.of(argument.dataType) != ValueKind.OPAQUE)(apart.compile(argument))
+      .filter(_ => apart.generated.isEmpty)
+  }
+
+  /** A format that shows nothing finer than the day gives the same for the day's start. */
+  private def withCoarseArguments(call: Expression): Expression = call match {
+    case format @ DateFormatClass(time, StringLiteral(pattern), zone)
+        if time.dataType == TimestampType && pattern.matches("[yMLdDEQ\\-/., ]+") =>
+      format.copy(left = Cast(Cast(time, DateType, zone), TimestampType, zone))
+    case _ => call
+  }
 
   private def generatedPart(expression: Expression): VectorExpression = {
     val inputs = ExpressionInputs(expression)

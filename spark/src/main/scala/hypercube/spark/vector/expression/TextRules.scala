@@ -5,9 +5,10 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.vector.{ValueKind, VectorExpression}
 import hypercube.core.vector.expression.{InputColumn, TextKernels, TextPattern}
+import hypercube.spark.codegen.ExactSubstring
 import hypercube.spark.vector.ValueKinds
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.types.StringType
+import org.apache.spark.sql.types.{DataType, StringType}
 import org.apache.spark.unsafe.types.UTF8String
 
 /**
@@ -23,6 +24,10 @@ private final class TextRules(compile: Expression => VectorExpression, generated
     case EndsWith(Plain(text), Bytes(sought)) => TextKernels.matches(compile(text), TextPattern.suffix(sought))
     case Contains(Plain(text), Bytes(sought)) => TextKernels.matches(compile(text), TextPattern.infix(sought))
     case Plain(Concat(parts)) if parts.nonEmpty => TextKernels.concat(parts.map(compile).toVector.asJava)
+    case Plain(ConcatWs((glue @ Bytes(separator)) +: parts))
+        if parts.nonEmpty && parts.forall(Plain.unapply(_).nonEmpty) =>
+      val prefixed = parts.map(part => compile(Coalesce(Seq(Concat(Seq(glue, part)), Literal("")))))
+      TextKernels.substring(TextKernels.concat(prefixed.toVector.asJava), 1 + separator.length, Int.MaxValue)
     case StringTrim(Plain(text), None) => TextKernels.trim(compile(text), true, true)
     case StringTrimLeft(Plain(text), None) => TextKernels.trim(compile(text), true, false)
     case StringTrimRight(Plain(text), None) => TextKernels.trim(compile(text), false, true)
@@ -35,15 +40,37 @@ private final class TextRules(compile: Expression => VectorExpression, generated
     case call @ Lower(Plain(_)) => whereAscii(call)(TextKernels.changeCase(_, false))
     case call @ Substring(Plain(_), IntegerLiteral(position), IntegerLiteral(count)) =>
       whereAscii(call)(TextKernels.substring(_, position, count))
+    case call @ ExactSubstring(Plain(_), IntegerLiteral(position), IntegerLiteral(count)) =>
+      whereAscii(call)(TextKernels.substring(_, position, count))
+    case call @ StringInstr(Plain(_), Ascii(sought)) => whereAscii(call)(TextKernels.position(_, sought))
+    case call @ StringReplace(Plain(_), Ascii(sought), Bytes(other))
+        if other.length <= sought.length && other.forall(_ >= 0) =>
+      whereAscii(call)(TextKernels.replace(_, sought, other))
+    case call @ ElementAt(
+          split @ StringSplitSQL(Plain(text), Ascii(delimiter)),
+          IntegerLiteral(number),
+          Some(Bytes(Array())),
+          false) if number > 0 =>
+      whereAscii(text, call.dataType, own => call.copy(left = split.copy(str = own)))(
+        TextKernels.part(_, delimiter, number))
     case call @ LikePattern(pattern) => whereAscii(call)(TextKernels.matches(_, pattern))
   }
 
   /** For a call whose first argument is the string, and whose others are constants. */
-  private def whereAscii(call: Expression)(kernel: VectorExpression => VectorExpression): VectorExpression = {
-    val text = call.children.head
-    val ofOthers = generated(
-      call.withNewChildren(BoundReference(0, text.dataType, text.nullable) +: call.children.tail))
-    TextKernels.asciiOrElse(ValueKinds.of(call.dataType), compile(text), kernel(new InputColumn(0)), ofOthers)
+  private def whereAscii(call: Expression)(kernel: VectorExpression => VectorExpression): VectorExpression =
+    whereAscii(call.children.head, call.dataType, text => call.withNewChildren(text +: call.children.tail))(kernel)
+
+  /** @param call makes the call for another string */
+  private def whereAscii(text: Expression, result: DataType, call: Expression => Expression)(
+      kernel: VectorExpression => VectorExpression): VectorExpression = {
+    val ofOthers = generated(call(BoundReference(0, text.dataType, text.nullable)))
+    TextKernels.asciiOrElse(ValueKinds.of(result), compile(text), kernel(new InputColumn(0)), ofOthers)
+  }
+
+  /** A constant that is not empty. */
+  private object Ascii {
+    def unapply(constant: Literal): Option[Array[Byte]] =
+      Bytes.unapply(constant).filter(bytes => bytes.nonEmpty && bytes.forall(_ >= 0))
   }
 
   private object Plain {

@@ -1,6 +1,7 @@
 package hypercube.spark.vector.grouping
 
 import hypercube.core.vector.aggregate.{Aggregate, SumRange}
+import hypercube.spark.recognise.scans.PossibleErrors
 import hypercube.spark.vector.ValueKinds
 import org.apache.spark.QueryContext
 import org.apache.spark.sql.catalyst.expressions._
@@ -13,8 +14,12 @@ import org.apache.spark.sql.types._
  * phase of an aggregation can be Spark's own, and each function's own expression makes its result from them.
  *
  * @param call adds an aggregate to the operator, and returns its result's columns, which have the given types
+ * @param isLastPhase if so, a function whose buffer is an object gives its result in place of that
  */
-private final class AggregateCalls(arguments: ArgumentColumns, call: (Aggregate, Seq[DataType]) => Seq[Attribute]) {
+private final class AggregateCalls(
+    arguments: ArgumentColumns,
+    call: (Aggregate, Seq[DataType]) => Seq[Attribute],
+    isLastPhase: Boolean = true) {
   import AggregateCalls._
 
   /** The function's buffer after it has seen the rows that pass the filter. */
@@ -33,6 +38,12 @@ private final class AggregateCalls(arguments: ArgumentColumns, call: (Aggregate,
     }
 
     function match {
+      case WithObjectState(own) =>
+        val bound = own.mapChildren(_.transformUp { case read: Attribute =>
+          BoundReference(arguments.numberOf(read), read.dataType, nullable = true)
+        })
+        val phase = ObjectPhase(bound.asInstanceOf[TypedImperativeAggregate[Any]], None, isLastPhase)
+        results(phase, phase.resultType)
       case Count(values) =>
         val nullables = values.filter(_.nullable)
         val whereAllAreSet = nullables.reduceRightOption((one, rest) => If(IsNull(one), nullLike(rest), rest))
@@ -42,6 +53,10 @@ private final class AggregateCalls(arguments: ArgumentColumns, call: (Aggregate,
       case Sum(value, _) => Seq(sum(value, function.dataType, zeroIfEmpty = false))
       case average: Average => Seq(sum(average.child, average.sumDataType, zeroIfEmpty = true), count(average.child))
       case moments: CentralMomentAgg => buffer(new Aggregate.Variance(column(moments.children.head)))
+      case _: Corr | _: Covariance =>
+        buffer(CovariancePhase(function.children.toList.map(column), function.aggBufferAttributes.size))
+      case percentile: Percentile =>
+        results(phaseOf(percentile, column(percentile.child), merges = false), percentileType)
       case _ => buffer(choosing(function, function.children.map(column)))
     }
   }
@@ -56,15 +71,27 @@ private final class AggregateCalls(arguments: ArgumentColumns, call: (Aggregate,
     }
 
     function match {
+      case WithObjectState(own) =>
+        val phase = ObjectPhase(own, columns.headOption, isLastPhase)
+        call(phase, Seq(phase.resultType))
       case _: Sum if isDecimal(function) =>
         val areAllEmpty = call(new Aggregate.Extreme(columns(1), false), Seq(BooleanType))
         Seq(sum(0, zeroIfEmpty = true), Coalesce(areAllEmpty :+ Literal.TrueLiteral))
       case _: Sum => Seq(sum(0, zeroIfEmpty = false))
       case _: Count | _: Average => parts.indices.map(sum(_, zeroIfEmpty = true))
       case _: CentralMomentAgg => buffer(new Aggregate.MergedVariance(columns(0), columns(1), columns(2)))
+      case _: Corr | _: Covariance => buffer(CovariancePhase(columns.toList, parts.size))
+      case percentile: Percentile => call(phaseOf(percentile, columns.head, merges = true), Seq(percentileType))
       case _: First | _: Last => buffer(filtered(choosing(function, columns), parts(1)))
       case _ => buffer(choosing(function, columns))
     }
+  }
+
+  private def percentileType: DataType = if (isLastPhase) DoubleType else BinaryType
+
+  private def phaseOf(function: Percentile, column: Int, merges: Boolean): Aggregate = {
+    val fraction = PercentilePhase.fractionOf(function).filter(_ => isLastPhase)
+    PercentilePhase(column, function.child.dataType, merges, fraction, function.reverse)
   }
 
   private def filtered(aggregate: Aggregate, condition: Expression): Aggregate =
@@ -87,16 +114,20 @@ private object AggregateCalls {
 
   /** Spark computes such a value only for the rows that it chooses, so an error in any other row must not be raised. */
   def choiceObstacle(function: Expression, value: Expression): Option[String] =
-    Option.unless(cannotFail(value))(s"${function.prettyName} computes its value for only some of the rows")
+    Option.when(!cannotFail(value) && new PossibleErrors((_, _) => None).existIn(Seq(value), Nil)) {
+      s"${function.prettyName} computes its value for only some of the rows"
+    }
 
   /** The function's result, from its buffer. */
-  def result(function: AggregateFunction, buffer: Seq[Expression]): Expression = {
-    val values = AttributeMap(function.aggBufferAttributes.zip(buffer))
-    function.asInstanceOf[DeclarativeAggregate].evaluateExpression.transformUp {
-      case part: AttributeReference => values(part)
-      // A sum that is not null is known to fit, so Spark's slow check is left to raise the error.
-      case check: CheckOverflowInSum => Coalesce(Seq(check.child, check))
-    }
+  def result(function: AggregateFunction, buffer: Seq[Expression]): Expression = function match {
+    case declared: DeclarativeAggregate =>
+      val values = AttributeMap(function.aggBufferAttributes.zip(buffer))
+      declared.evaluateExpression.transformUp {
+        case part: AttributeReference => values(part)
+        // A sum that is not null is known to fit, so Spark's slow check is left to raise the error.
+        case check: CheckOverflowInSum => Coalesce(Seq(check.child, check))
+      }
+    case _ => buffer.head
   }
 
   private def choosing(function: AggregateFunction, columns: Seq[Int]): Aggregate = function match {

@@ -2,7 +2,7 @@ package hypercube.spark.vector.grouping
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.vector.stream.{FilterOperator, ProjectOperator}
+import hypercube.core.vector.stream.{FilterOperator, ProjectOperator, ThinningOperator}
 import hypercube.core.vector.{Operator, OperatorContext}
 import hypercube.spark.vector.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -13,6 +13,11 @@ final case class OperatorChain(private val opener: (Operator, Int, OperatorConte
 
   def andThen(next: OperatorChain): OperatorChain =
     OperatorChain((input, partition, context) => next.open(open(input, partition, context), partition, context))
+
+  /** For operators that only drop rows which would be dropped later anyway. */
+  def whileItThins: OperatorChain =
+    OperatorChain((input, partition, context) =>
+      new ThinningOperator(input, open(_, partition, context), batch => batch))
 }
 
 object OperatorChain {

@@ -30,7 +30,7 @@ private object SortTranslator {
     val sort = OperatorChain { (input, _, context) =>
       def sorted(rows: Operator): Operator = new SortOperator(rows, kinds, keys, limit, context)
       if (segmentColumns.isEmpty) sorted(input)
-      else new SegmentedOperator(input, KeyColumns.of(kinds, segmentColumns: _*), sorted(_))
+      else SegmentedOperator.bySingleBatches(input, KeyColumns.of(kinds, segmentColumns: _*), sorted(_))
     }
     arguments.projection.andThen(sort).andThen(OperatorChain.project(columns, arguments.attributes))
   }

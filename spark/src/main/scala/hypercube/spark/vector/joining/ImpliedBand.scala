@@ -1,5 +1,8 @@
 package hypercube.spark.vector.joining
 
+import hypercube.core.query.InequalityBound
+import hypercube.spark.codegen.WordTypes
+import hypercube.spark.recognise.{FlattenedJoins, ValueBound, ValueBounds}
 import org.apache.spark.sql.catalyst.expressions._
 
 /** The inequalities in a join's condition that bound a value of the build row by one of the probe row. */
@@ -8,7 +11,9 @@ private final class ImpliedBand(condition: Option[Expression], probe: Seq[Attrib
     with Serializable {
   import ImpliedBand.Bound
 
-  val bounds: List[Bound] = condition.toList.flatMap(splitConjunctivePredicates).flatMap(boundOf)
+  private val conjuncts = condition.toList.flatMap(splitConjunctivePredicates)
+
+  val bounds: List[Bound] = conjuncts.flatMap(boundOf) ++ looseBounds(conjuncts.filter(boundOf(_).isEmpty))
 
   /** The column to order the build rows by. One that is bounded from both sides leaves the fewest pairs. */
   def orderColumn: Option[Attribute] = {
@@ -26,6 +31,15 @@ private final class ImpliedBand(condition: Option[Expression], probe: Seq[Attrib
     case _ => None
   }
 
+  /** For conditions that mix the sides, as `abs(a.ts - b.ts) < INTERVAL 1 HOUR` does. */
+  private def looseBounds(tests: List[Expression]): Seq[Bound] =
+    ValueBounds.of(tests.filter(FlattenedJoins.isPlain), column => if (readsOnly(column, build)) 1 else 0).flatMap {
+      case bound @ ValueBound(low: Attribute, high: Attribute, _, _, _)
+          if Seq(low, high).forall(column => WordTypes.areExact(column.dataType)) =>
+        between(low, high, isStrict = false).map(_.copy(line = Some(bound.between(null, null))))
+      case _ => None
+    }
+
   private def openEnded(end: Expression, inequality: Expression): Option[Bound] =
     boundOf(inequality).filter(_.value.semanticEquals(end)).map(_.copy(nullPasses = true))
 
@@ -39,11 +53,16 @@ private final class ImpliedBand(condition: Option[Expression], probe: Seq[Attrib
 
 private object ImpliedBand {
 
-  /** See [[hypercube.core.vector.join.BandBound]]. */
+  /**
+   * See [[hypercube.core.vector.join.BandBound]].
+   *
+   * @param line if the limit is not the probe row's own word, what gives it from that
+   */
   final case class Bound(
       value: Expression,
       limit: Expression,
       isLower: Boolean,
       isStrict: Boolean,
-      nullPasses: Boolean = false)
+      nullPasses: Boolean = false,
+      line: Option[InequalityBound] = None)
 }

@@ -2,6 +2,7 @@ package hypercube.spark.vector.joining
 
 import hypercube.core.vector.join.JoinKind
 import hypercube.core.vector.{Operator, OperatorContext, ValueKind}
+import hypercube.spark.recognise.scans.ImpliedKeys
 import hypercube.spark.vector.ValueKinds
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.plans._
@@ -36,6 +37,10 @@ object JoinTranslator {
       val (probe, build) = inputs(join, side)
       describe(join, side).map(
         zipped(_, (if (join.outputOrdering.isEmpty) unsorted(probe) else probe, unsorted(build))))
+    case join: PlacedJoinExec =>
+      join.copied.fold(describe(join, join.buildSide).map(zipped(_, inputs(join, join.buildSide)))) { rows =>
+        withSharedTable(join, join.buildSide)(BroadcastProbe.ofBlocks(_, rows))
+      }
     case join: BroadcastHashJoinExec => broadcast(join, join.buildSide)
     case join: BroadcastNestedLoopJoinExec => broadcast(join, join.buildSide)
   }
@@ -45,30 +50,34 @@ object JoinTranslator {
     savesWork = true,
     () => (rows, partition, context) => join.open(rows.head, rows.last, partition, context))
 
-  private def broadcast(plan: BaseJoinExec, side: BuildSide): Either[String, JoinStep] = describe(plan, side)
+  private def broadcast(plan: BaseJoinExec, side: BuildSide): Either[String, JoinStep] =
+    withSharedTable(plan, side)(BroadcastProbe.ofRows(_, inputs(plan, side)._2))
+
+  private def withSharedTable(plan: BaseJoinExec, side: BuildSide)(
+      prepare: VectorJoin => BroadcastProbe): Either[String, JoinStep] = describe(plan, side)
     .filterOrElse(!_.kind.keepsLoneBuildRows, "no one task sees all the partners of a broadcast row")
-    .map { join =>
-      val (probe, build) = inputs(plan, side)
-      JoinStep(Seq(probe), join.hasBounds, () => BroadcastProbe(join, build))
-    }
+    .map(join => JoinStep(Seq(inputs(plan, side)._1), join.skipsPairs, () => prepare(join)))
 
   private def describe(join: BaseJoinExec, side: BuildSide): Either[String, VectorJoin] = {
     val (probe, build) = inputs(join, side)
     val (probeKeys, buildKeys) = probeFirst(side, join.leftKeys, join.rightKeys)
+    val alternatives = new ImpliedKeys(probe.output, build.output).in(join.condition)
     val opaqueKey = probeKeys.map(_.dataType).find(ValueKinds.of(_) == ValueKind.OPAQUE)
     for {
       _ <- opaqueKey.map(dataType => s"only Spark can join on values of type ${dataType.sql}").toLeft(())
-      kind <- kindOf(join, side).toRight(s"a ${join.joinType.sql} join with $side has no vector operator")
+      kind <- kindOf(join, side).toRight(s"a ${join.joinType} join with $side has no vector operator")
     } yield VectorJoin(
       kind,
-      KeyedInput(probe.output, probeKeys),
-      KeyedInput(build.output, buildKeys),
+      KeyedInput(probe.output, probeKeys, alternatives.map(_.map(_._1))),
+      KeyedInput(build.output, buildKeys, alternatives.map(_.map(_._2))),
       join.condition,
-      join.output)
+      join.output
+    )
   }
 
   private def kindOf(join: BaseJoinExec, side: BuildSide): Option[JoinKind] = join match {
     case notIn: BroadcastHashJoinExec if notIn.isNullAwareAntiJoin => Some(JoinKind.NULL_AWARE_ANTI)
+    case notIn: PlacedJoinExec if notIn.isNotIn => Some(JoinKind.NULL_AWARE_ANTI)
     case _ =>
       PartialFunction.condOpt((join.joinType, side)) {
         case (_: InnerLike, _) => JoinKind.INNER

@@ -6,13 +6,13 @@ import hypercube.spark.vector.grouping.OperatorChain
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeReference, Expression}
 
 /** One input of a join, with its computed keys as further columns. */
-private final case class KeyedInput(own: Seq[Attribute], keys: Seq[Expression]) {
-  private val computed = keys.filterNot(key => own.exists(key.semanticEquals)).toList
+private final case class KeyedInput(own: Seq[Attribute], keys: Seq[Expression], alternatives: List[Seq[Expression]]) {
+  private val computed = (keys ++ alternatives.flatten).filterNot(key => own.exists(key.semanticEquals)).distinct.toList
 
   val columns: Seq[Attribute] = own ++ computed.map(key => AttributeReference("key", key.dataType)())
 
-  val keyColumns: Array[Int] =
-    keys.map(key => (own ++ computed).indexWhere(key.canonicalized == _.canonicalized)).toArray
+  def columnsOf(key: Seq[Expression]): Array[Int] =
+    key.map(part => (own ++ computed).indexWhere(part.canonicalized == _.canonicalized)).toArray
 
   val projection: OperatorChain = OperatorChain.project(own ++ computed, own)
 

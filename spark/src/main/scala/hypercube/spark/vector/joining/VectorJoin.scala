@@ -2,7 +2,7 @@ package hypercube.spark.vector.joining
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.vector.join.{BandBound, HashJoin, JoinKind, PairCondition}
+import hypercube.core.vector.join.{AlternativeKey, BandBound, HashJoin, JoinKind, PairCondition}
 import hypercube.core.vector.{Operator, OperatorContext}
 import hypercube.spark.vector.ValueKinds
 import hypercube.spark.vector.expression.CompiledExpression
@@ -22,15 +22,21 @@ private final case class VectorJoin(
   val hashJoin: HashJoin = new HashJoin(
     kind,
     probe.kinds,
-    probe.keyColumns,
+    probe.columnsOf(probe.keys),
     build.kinds,
-    build.keyColumns,
-    band.orderColumn.fold(HashJoin.NO_ORDER)(build.own.indexOf(_)))
+    build.columnsOf(build.keys),
+    band.orderColumn.fold(HashJoin.NO_ORDER)(build.own.indexOf(_)),
+    probe.alternatives
+      .lazyZip(build.alternatives)
+      .map((own, other) => new AlternativeKey(probe.columnsOf(own), build.columnsOf(other)))
+      .asJava
+  )
 
   val toOutput: OperatorChain =
     OperatorChain.project(output, if (kind == JoinKind.EXISTENCE) probe.columns :+ output.last else pairColumns)
 
-  def hasBounds: Boolean = band.bounds.nonEmpty
+  /** Whether it tests fewer pairs than have equal keys. */
+  def skipsPairs: Boolean = band.bounds.nonEmpty || probe.alternatives.nonEmpty
 
   def open(probeRows: Operator, buildRows: Operator, partition: Int, context: OperatorContext): Operator = {
     val joined = hashJoin.open(
@@ -44,9 +50,11 @@ private final case class VectorJoin(
   def pairCondition(partition: Int, context: OperatorContext): PairCondition = {
     def created(value: Expression, input: Seq[Attribute]) =
       CompiledExpression(value, input).create(partition, context.checkCancelled)
-    val bounds = band.bounds.map { case ImpliedBand.Bound(value, limit, isLower, isStrict, nullPasses) =>
+    val bounds = band.bounds.map { case ImpliedBand.Bound(value, limit, isLower, isStrict, nullPasses, line) =>
       val valueKind = ValueKinds.of(value.dataType)
-      new BandBound(created(value, build.own), created(limit, probe.own), valueKind, isLower, isStrict, nullPasses)
+      val stated =
+        new BandBound(created(value, build.own), created(limit, probe.own), valueKind, isLower, isStrict, nullPasses)
+      line.fold(stated)(stated.along)
     }
     new PairCondition(condition.map(created(_, pairColumns)).orNull, bounds.asJava)
   }

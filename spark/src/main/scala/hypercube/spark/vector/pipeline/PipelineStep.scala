@@ -9,11 +9,13 @@ import org.apache.spark.sql.execution.SparkPlan
  *
  * @param paysForBatches whether it gains enough that Spark's rows are worth turning into batches for it
  * @param prepare runs on the driver when the plan is executed, and may wait for a broadcast. Its result goes to the tasks
+ * @param gainsFromColumns whether it is at least worth a scan of columns turning into batches
  */
 private final case class PipelineStep(
     inputs: Seq[SparkPlan],
     paysForBatches: Boolean,
-    prepare: () => PipelineStep.Opener)
+    prepare: () => PipelineStep.Opener,
+    gainsFromColumns: Boolean = false)
 
 private object PipelineStep {
 

@@ -2,12 +2,12 @@ package hypercube.spark.vector.pipeline
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.vector.stream.UnionOperator
+import hypercube.core.vector.stream.{LimitOperator, UnionOperator}
 import hypercube.spark.inplace.{KnownPartitioningExec, ShardUnionExec}
 import hypercube.spark.vector.expression.CompiledExpression
 import hypercube.spark.vector.grouping.{GroupingStep, GroupingTranslator, OperatorChain}
 import hypercube.spark.vector.joining.JoinTranslator
-import org.apache.spark.sql.catalyst.expressions.{Expression, UserDefinedExpression}
+import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 
@@ -16,14 +16,18 @@ private object PipelineTranslator {
 
   /** The step that does its work, or the reason why there is none. */
   def translate(plan: SparkPlan): Either[String, PipelineStep] = {
-    def obstructed = plan.expressions.flatMap(obstacle).headOption
-    step(plan).fold[Either[String, PipelineStep]](Left(s"${plan.nodeName} has no vector operator")) {
+    def obstructed = plan.expressions.flatMap(CompiledExpression.obstacleInPipeline).headOption
+    step(plan).fold[Either[String, PipelineStep]](Left("it has no vector operator")) {
       _.flatMap(obstructed.toLeft(_))
     }
   }
 
-  private def step(plan: SparkPlan): Option[Either[String, PipelineStep]] =
-    streaming.lift(plan).map(Right(_)).orElse(grouping(plan)).orElse(joining(plan))
+  private def step(plan: SparkPlan): Option[Either[String, PipelineStep]] = plan match {
+    // Spark has left out an exchange above it, and relies on its putting the same partition of each branch together.
+    case union: UnionExec if !union.outputPartitioning.isInstanceOf[UnknownPartitioning] =>
+      Some(Left("it keeps the partitioning of its branches"))
+    case _ => streaming.lift(plan).map(Right(_)).orElse(grouping(plan)).orElse(joining(plan))
+  }
 
   private val streaming: PartialFunction[SparkPlan, PipelineStep] = {
     case FilterExec(condition, child) => PipelineStep.above(child, OperatorChain.filter(condition, child.output))
@@ -31,19 +35,36 @@ private object PipelineTranslator {
     case ExpandExec(projections, _, child) if projections.nonEmpty =>
       PipelineStep.above(child, OperatorChain.expand(projections, child.output))
     case KnownPartitioningExec(child, _) => PipelineStep.above(child, OperatorChain((rows, _, _) => rows))
+    case LocalLimitExec(limit, child) => limited(child, 0, limit)
+    case GlobalLimitExec(limit, child, offset) => limited(child, offset, limit)
+    // The assembler puts the partitions of these together.
+    case plan @ (_: UnionExec | _: CoalesceExec) =>
+      PipelineStep(plan.children, paysForBatches = false, () => throw new IllegalStateException(plan.nodeName))
     case union: ShardUnionExec =>
       PipelineStep(union.children, paysForBatches = false, () => (rows, _, _) => new UnionOperator(rows.asJava))
   }
 
+  /** @param end the number of the first row that is not wanted, or -1 */
+  private def limited(input: SparkPlan, first: Int, end: Int): PipelineStep = PipelineStep.above(
+    input,
+    OperatorChain((rows, _, _) => new LimitOperator(rows, first.toLong, if (end < 0) Long.MaxValue else end.toLong)))
+
   private def joining(plan: SparkPlan): Option[Either[String, PipelineStep]] =
-    JoinTranslator.translate(plan).map(_.map(step => PipelineStep(step.inputs, step.savesWork, step.prepare)))
+    JoinTranslator
+      .translate(plan)
+      .map(_.map(step => PipelineStep(step.inputs, step.savesWork, step.prepare, gainsFromColumns = true)))
 
   private def grouping(plan: SparkPlan): Option[Either[String, PipelineStep]] = {
     def asStep(paysForBatches: Boolean)(translated: Either[String, GroupingStep]) =
-      translated.map(step => PipelineStep.above(step.input, step.operators, paysForBatches))
+      translated.map(step =>
+        PipelineStep.above(step.input, step.operators, paysForBatches).copy(gainsFromColumns = true))
     plan match {
       case PartitionTopExec(order, limit, child) =>
         Some(asStep(paysForBatches = false)(GroupingTranslator.topOfEachPartition(child, order, limit)))
+      case KeySortExec(word, order, child) if ShardClustering.of(child).nonEmpty =>
+        Some(asStep(paysForBatches = true)(GroupingTranslator.sortWithin(word, child, order)))
+      // One of Spark's operators has turned out to lie between it and the shards.
+      case KeySortExec(_, order, child) => grouping(SortExec(order, global = false, child))
       case _ => GroupingTranslator.translate(plan, ShardClustering).map(asStep(!isOneGroup(plan)))
     }
   }
@@ -53,11 +74,4 @@ private object PipelineTranslator {
     aggregate.groupingExpressions.isEmpty
   }
 
-  private def obstacle(expression: Expression): Option[String] = CompiledExpression.obstacle(expression).orElse {
-    expression.collectFirst {
-      case call
-          if call.isInstanceOf[UserDefinedExpression] || !call.deterministic && call.children.forall(_.deterministic) =>
-        s"${call.prettyName} must be computed exactly once for each row"
-    }
-  }
 }

@@ -1,11 +1,16 @@
 package hypercube.spark.vector.pipeline
 
-import hypercube.spark.batch.SurvivorScanExec
+import hypercube.spark.fixes.WindowSizeCheckExec
 import hypercube.spark.inplace.ShardPartitioning
-import hypercube.spark.recognise.TableKey
+import hypercube.spark.vector.BatchSourceExec
 import hypercube.spark.vector.grouping.Clustering
-import org.apache.spark.sql.catalyst.expressions.{BoundReference, Coalesce, Expression, Literal}
-import org.apache.spark.sql.execution.aggregate.HashAggregateExec
+import hypercube.spark.vector.joining.PlacedJoinExec
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}
+import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}
+import org.apache.spark.sql.execution.aggregate.{HashAggregateExec, ObjectHashAggregateExec}
+import org.apache.spark.sql.execution.joins.HashJoin
+import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
 
 /**
@@ -14,18 +19,22 @@ import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
  */
 private object ShardClustering extends Clustering {
   override def of(plan: SparkPlan): Seq[Seq[Expression]] =
-    if (hasShardsOrder(plan)) ShardPartitioning.in(plan.outputPartitioning).map(own => Seq(word(own.key))) else Nil
+    if (hasShardsOrder(plan)) ShardPartitioning.in(plan.outputPartitioning).map(own => Seq(own.word)) else Nil
 
   /** Spark's own aggregates would not keep the order, but those lie below a [[VectorInputExec]]. */
   private def hasShardsOrder(plan: SparkPlan): Boolean = plan match {
-    case _: SurvivorScanExec => true
-    case _: FilterExec | _: ProjectExec | _: HashAggregateExec => hasShardsOrder(plan.children.head)
+    case source: BatchSourceExec => source.hasShardsOrder
+    case _: FilterExec | _: ProjectExec | _: HashAggregateExec | _: ObjectHashAggregateExec =>
+      hasShardsOrder(plan.children.head)
+    case _: KeySortExec | _: WindowExec | _: WindowGroupLimitExec | _: WindowSizeCheckExec =>
+      hasShardsOrder(plan.children.head)
+    case join: PlacedJoinExec => join.isCopied && hasShardsOrder(join.probe)
+    case join: HashJoin =>
+      (join.joinType, join.buildSide) match {
+        case (_: InnerLike | LeftOuter | LeftExistence(_), BuildRight) => hasShardsOrder(join.left)
+        case (_: InnerLike | RightOuter, BuildLeft) => hasShardsOrder(join.right)
+        case _ => false
+      }
     case _ => false
-  }
-
-  private def word(key: Seq[Expression]): Expression = {
-    val ofColumns = TableKey(key.indices.zip(key.map(_.dataType))).word(identity)
-    val value = ofColumns.transformUp { case column: BoundReference => key(column.ordinal) }
-    if (value.nullable) Coalesce(Seq(value, Literal.default(value.dataType))) else value
   }
 }

@@ -1,6 +1,6 @@
 package hypercube.spark.vector.pipeline
 
-import hypercube.spark.vector.{BatchRowView, Batches}
+import hypercube.spark.vector.{BatchRowView, BatchRows}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
@@ -22,9 +22,11 @@ sealed trait PipelineEndExec extends UnaryExecNode {
 /**
  * Computes its child's rows with vector operators. Spark's operators stay in the plan below it, so that every rule and
  * every reader can still see what is computed, but down to the [[VectorInputExec]]s they are never run.
+ *
+ * @param feedsLoop whether a generated loop reads it. That loop then computes only the columns that it uses
  */
-final case class VectorPipelineExec(child: SparkPlan) extends PipelineEndExec with InputRDDCodegen {
-  @transient private lazy val batches = PipelineRdd.of(child)
+final case class VectorPipelineExec(child: SparkPlan, feedsLoop: Boolean) extends PipelineEndExec with InputRDDCodegen {
+  @transient private lazy val batches = new PipelineAssembler(child).batches
 
   @transient override lazy val inputRDD: RDD[InternalRow] =
     batches.mapPartitions(some => new InterruptibleIterator(TaskContext.get(), some.flatMap(new BatchRowView(_).all)))
@@ -35,11 +37,11 @@ final case class VectorPipelineExec(child: SparkPlan) extends PipelineEndExec wi
 
   override protected def canCheckLimitNotReached: Boolean = true
 
-  override protected def doExecute(): RDD[InternalRow] = {
-    val types = output.map(_.dataType)
-    batches.mapPartitions(some =>
-      new InterruptibleIterator[InternalRow](TaskContext.get(), Batches.toRows(some, types)))
-  }
+  override def supportCodegen: Boolean = feedsLoop
+
+  override protected def stringArgs: Iterator[Any] = Iterator.empty
+
+  override protected def doExecute(): RDD[InternalRow] = new BatchRows(batches, output.map(_.dataType))
 
   override protected def withNewChildInternal(other: SparkPlan): SparkPlan = copy(child = other)
 }

@@ -80,6 +80,11 @@ class KernelFuzzTest {
                 "pmod(int7, int8)",
                 "round(dec16, 1)",
                 "bround(dec16, 1)",
+                "dec16 % 0.1",
+                "int7 % cast(int8 AS DECIMAL(20))",
+                "round(int7, -1)",
+                "bround(dec16 * 100, -1)",
+                "round(double(dec16) * 100, -1)",
                 "cast(dec16 AS DECIMAL(3))"
             })
     void theEdgesOfArithmeticAgreeWithSpark(String sql) {

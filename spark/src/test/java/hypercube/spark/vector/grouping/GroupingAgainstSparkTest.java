@@ -1,5 +1,6 @@
 package hypercube.spark.vector.grouping;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
@@ -24,12 +25,14 @@ import org.apache.spark.sql.execution.ExpandExec;
 import org.apache.spark.sql.execution.RDDScanExec;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec;
 import org.apache.spark.sql.types.DataType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.collection.immutable.Seq;
 
 /**
@@ -71,9 +74,91 @@ class GroupingAgainstSparkTest {
         }
     }
 
+    /** A random value in the result leaves the last phase to Spark, which must then read our buffers. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2, 3, 5})
+    void percentilesAndCovariancesAgreeWithSpark(long seed) {
+        SparkSession spark = sessionWith(new GroupingQueries(seed).rows());
+        spark.conf().set("spark.hypercube.vectorMemory", seed % 2);
+        spark.conf().set("spark.sql.ansi.enabled", false);
+        // Beyond this Spark sorts its groups, and would then merge the covariances in another order.
+        spark.conf().set("spark.sql.objectHashAggregate.sortBased.fallbackThreshold", 100_000);
+        String percentiles = """
+                median(tiny), percentile(small, 0.37) FILTER (WHERE flag), percentile(whole, 1), percentile(amount, 0.001),
+                percentile_cont(0.9) WITHIN GROUP (ORDER BY price DESC), percentile(real, 0.7) + 0d, percentile(real, 0) + 0d,
+                covar_pop(small, price), covar_samp(real, tiny) FILTER (WHERE flag), corr(id, amount)""";
+        for (String sql : List.of(
+                "SELECT %s FROM t",
+                "SELECT text, count(DISTINCT day), %s FROM t GROUP BY text",
+                "SELECT id %% 5, median(small) + 0 * rand(1), %s FROM t GROUP BY id %% 5")) {
+            SparkPlan plan =
+                    spark.sql(sql.formatted(percentiles)).queryExecution().executedPlan();
+            assertEquals(List.of(), reasonsToDecline(plan));
+            assertIterableEquals(
+                    outcome(spark, () -> plan).stream().sorted().toList(),
+                    outcome(spark, () -> withOurOperators(plan)).stream()
+                            .sorted()
+                            .toList(),
+                    sql);
+        }
+    }
+
+    /** Lists and sets must have Spark's order too. A random value leaves a phase to Spark. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 5, 9})
+    void aggregatesOfObjectsAgreeWithSpark(long seed) {
+        SparkSession spark = sessionWith(new GroupingQueries(seed).rows());
+        spark.conf().set("spark.hypercube.vectorMemory", seed % 2);
+        spark.conf().set("spark.sql.ansi.enabled", false);
+        spark.conf().set("spark.sql.objectHashAggregate.sortBased.fallbackThreshold", 100_000);
+        String calls = """
+                to_json(collect_list(struct(bytes, time))), collect_set(text), collect_set(real) FILTER (WHERE flag),
+                collect_list(widest), collect_set(100 div small), listagg(text, '-') WITHIN GROUP (ORDER BY day, id),
+                mode(wide, true), mode(text), percentile(price, array(0.1, 0.5)), percentile_approx(amount, 0.3), sum(tiny),
+                percentile_disc(0.4) WITHIN GROUP (ORDER BY small), collect_list(single), collect_list(NULL)""";
+        for (String sql : List.of(
+                "SELECT %s FROM t",
+                "SELECT text, real, %s FROM t GROUP BY text, real",
+                "SELECT real, count(DISTINCT day), sort_array(collect_list(text)), mode(wide, true) FROM t GROUP BY real",
+                "SELECT flag, max_by(amount - price, id), first(year(day)), last(coalesce(text, 'x')) FROM t GROUP BY flag",
+                "SELECT tiny, listagg(DISTINCT text) WITHIN GROUP (ORDER BY text) FROM t GROUP BY tiny",
+                "SELECT id %% 5, count(*) + 0 * rand(1), %s FROM t GROUP BY id %% 5",
+                "SELECT tiny, flag, max(place), %s FROM (SELECT *, rank() OVER (PARTITION BY tiny ORDER BY id) AS place FROM t) GROUP BY ALL")) {
+            SparkPlan plan = spark.sql(sql.formatted(calls)).queryExecution().executedPlan();
+            assertEquals(List.of(), reasonsToDecline(plan));
+            assertIterableEquals(
+                    sortedOutcome(spark, () -> plan), sortedOutcome(spark, () -> withOurOperators(plan)), sql);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 5})
+    void groupingSetsAreMergedFromTheirFinestGroups(long seed) {
+        SparkSession spark = sessionWith(new GroupingQueries(seed).rows());
+        spark.conf().set("spark.hypercube.vectorMemory", seed % 2);
+        String calls = "count(*), count(text), sum(wide), avg(price) FILTER (WHERE flag), max(day), sum(tiny % 3)";
+        for (String sql : List.of(
+                "SELECT text, real, tiny, grouping_id(), %s FROM t GROUP BY ROLLUP (text, real, tiny)",
+                "SELECT flag, small %% 3, median(small), %s FROM t GROUP BY CUBE (flag, small %% 3)",
+                "SELECT flag, day, count(DISTINCT id %% 7), %s FROM t GROUP BY GROUPING SETS (flag, day, (), flag, ())",
+                "SELECT single, widest, %s FROM t GROUP BY GROUPING SETS (single, widest)",
+                "SELECT flag, tiny FROM t GROUP BY ROLLUP (flag, tiny)")) {
+            SparkPlan plan = spark.sql(sql.formatted(calls)).queryExecution().executedPlan();
+            SparkPlan merged = spark.withActive(() -> new AggregateBelowGroupingSets(input -> true).apply(plan));
+            assertTrue(
+                    merged.exists(
+                            step -> step instanceof ExpandExec copies && copies.child() instanceof BaseAggregateExec),
+                    sql);
+            List<String> expected = sortedOutcome(spark, () -> plan);
+            assertIterableEquals(expected, sortedOutcome(spark, () -> merged), sql);
+            assertIterableEquals(expected, sortedOutcome(spark, () -> withOurOperators(merged)), sql);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            SELECT collect_list(id) FROM t                                         | collect_list
+            SELECT collect_list(id) OVER () FROM t                                 | collect_list
+            SELECT hll_sketch_agg(id) FROM t                                       | hll_sketch_agg
             SELECT try_sum(id) FROM t                                              | try_sum of integers
             SELECT first(1 / small) FROM t                                         | for only some of the rows
             SELECT min(text COLLATE UTF8_LCASE) FROM t                             | only Spark can compare
@@ -100,6 +185,10 @@ class GroupingAgainstSparkTest {
                 .localCheckpoint()
                 .createOrReplaceTempView("t");
         return spark;
+    }
+
+    private static List<String> sortedOutcome(SparkSession spark, Supplier<SparkPlan> plan) {
+        return outcome(spark, plan).stream().sorted().toList();
     }
 
     private static List<String> outcome(SparkSession spark, Supplier<SparkPlan> plan) {

@@ -12,6 +12,12 @@ private[spark] object TaskPlacement {
     case tasks: TaskSchedulerImpl => Option(tasks.taskIdToTaskSetManager.get(task)).filterNot(_.isZombie)
   }
 
+  /** How often the task has been tried before. The caller holds the scheduler's lock. */
+  def attemptOf(tasks: TaskSetManager, task: Long): Int = tasks.taskInfos.get(task).fold(0)(_.attemptNumber)
+
+  /** How many attempts the set has started. The caller holds the scheduler's lock. */
+  def started(tasks: TaskSetManager): Int = tasks.taskInfos.size
+
   /** Whether the set has heard of the task's end, which is a little later than the scheduler does. */
   def hasEnded(scheduler: TaskScheduler, tasks: TaskSetManager, task: Long): Boolean =
     scheduler.synchronized(tasks.taskInfos.get(task).forall(_.finished))

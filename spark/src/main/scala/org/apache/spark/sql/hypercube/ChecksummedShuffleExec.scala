@@ -1,5 +1,6 @@
 package org.apache.spark.sql.hypercube
 
+import hypercube.spark.inplace.ShardPartitioning
 import org.apache.spark.ShuffleDependency
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
@@ -23,8 +24,12 @@ final class ChecksummedShuffleExec(
     val input = if (sparkContext.isLocal) inputRDD else new StoredMapInputRdd(inputRDD, child.output.size)
     val serializer = new UnsafeRowSerializer(child.output.size, longMetric("dataSize"))
     val checking = conf.copy(SQLConf.SHUFFLE_CHECKSUM_MISMATCH_FULL_RETRY_ENABLED -> true)
+    val places = outputPartitioning match {
+      case shards: ShardPartitioning => shards.forSparksShuffle
+      case sparks => sparks
+    }
     SQLConf.withExistingConf(checking) {
-      ShuffleExchangeExec.prepareShuffleDependency(input, child.output, outputPartitioning, serializer, metrics)
+      ShuffleExchangeExec.prepareShuffleDependency(input, child.output, places, serializer, metrics)
     }
   }
 

@@ -4,16 +4,21 @@ import java.io.OutputStream
 
 import scala.util.{Try, Using}
 
-import org.apache.spark.{ExceptionFailure, SparkEnv, TaskFailedReason}
-import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
+import org.apache.spark.{ExceptionFailure, SparkContext, SparkEnv, TaskFailedReason}
+import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.storage.{BlockId, BlockManager}
 
 /**
  * When a task has met damaged bytes, drops the executor's damaged stored rows before the task is tried again. It then reads
- * another copy, or computes them anew. Spark would read the same file on every attempt.
+ * another copy, or computes them anew. Spark would read the same file on every attempt. It also watches for [[FailingDisks]].
  */
 final class DamagedBlocksPlugin extends SparkPlugin {
-  override def driverPlugin: DriverPlugin = null
+  override def driverPlugin: DriverPlugin = new DriverPlugin {
+    override def init(context: SparkContext, plugin: PluginContext): java.util.Map[String, String] = {
+      FailingDisks.watch(context)
+      java.util.Map.of()
+    }
+  }
 
   override def executorPlugin: ExecutorPlugin = new ExecutorPlugin {
     override def onTaskFailed(reason: TaskFailedReason): Unit = reason match {

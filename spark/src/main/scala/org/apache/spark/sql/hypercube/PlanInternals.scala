@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.classic.{DataFrame, Dataset, SparkSession}
 import org.apache.spark.sql.execution.adaptive.BroadcastQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.FileScanRDD
@@ -27,14 +27,25 @@ object PlanInternals {
     new QueryExecution(session, aligned, refreshPhaseEnabled = false)
   }
 
-  /** As [[resume]], for a plan that has been optimised to the end. */
-  def physical(session: SparkSession, optimised: LogicalPlan): SparkPlan = {
-    val plan = notCollected(optimised)
+  /**
+   * As [[resume]], for a plan that has been optimised to the end.
+   *
+   * @param isCollected whether it is a whole query, whose rows are taken as Spark would take them
+   */
+  def physical(session: SparkSession, optimised: LogicalPlan, isCollected: Boolean = false): SparkPlan = {
+    val plan = if (isCollected) optimised else notCollected(optimised)
     plan.setAnalyzed()
     new QueryExecution(session, plan, refreshPhaseEnabled = false) {
       override def optimizedPlan: LogicalPlan = plan
     }.executedPlan
   }
+
+  /** A session with the same settings, catalogs and views, which can be changed apart from this one. */
+  def copyOf(session: SparkSession): SparkSession = session.cloneSession()
+
+  /** The same query, analysed and with none of the later plans. */
+  def anew(query: QueryExecution): DataFrame =
+    Dataset.ofRows(query.sparkSession, query.analyzed)
 
   /** The values under the names and ids of these columns. Spark refuses an alias that has the id of its own child. */
   def asColumns(values: Seq[Expression], columns: Seq[Attribute]): Seq[NamedExpression] = values.zip(columns).map {

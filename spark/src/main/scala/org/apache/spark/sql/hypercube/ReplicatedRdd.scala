@@ -4,7 +4,7 @@ import scala.annotation.tailrec
 import scala.concurrent.duration._
 import scala.reflect.ClassTag
 
-import hypercube.core.report.JoinException
+import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
@@ -19,8 +19,11 @@ import org.apache.spark.util.RpcUtils
  *
  * Spark's own cache would not do. If it runs a task twice, it keeps both outputs under one name, and readers may get
  * either. Here each attempt stores under a name of its own, and only the one that Spark accepts is ever read.
+ *
+ * @param source where the rows can be read again after all, by any task, if both copies are lost
  */
-final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD[T](owner, Nil) {
+final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Option[RDD[T]])
+    extends RDD[T](owner, Nil) {
   @transient private var stored: Array[ReplicatedRdd.Stored] = _
 
   def rows: Long = stored.map(_.rows).sum
@@ -38,8 +41,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
 
   /** Whether every copy of some partition is gone. */
-  private[hypercube] def isLost: Boolean =
-    context.env.blockManager.master.getLocations(stored.map[BlockId](_.block)).exists(_.isEmpty)
+  def isLost: Boolean =
+    source.isEmpty && context.env.blockManager.master.getLocations(stored.map[BlockId](_.block)).exists(_.isEmpty)
 
   /** Whether a lazy checkpoint has yet to read the rows. No job tells of one before it is first used. */
   private def isAwaited: Boolean = context.getPersistentRDDs.values
@@ -52,12 +55,15 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
     Seq(stored(partition.index).location)
 
   override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
-    val block = SparkEnv.get.blockManager.get[T](partition.asInstanceOf[ReplicatedRdd.Stored].block).getOrElse {
-      throw new JoinException(
-        JoinException.Code.WORKERS_LOST,
-        "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
-    }
-    new InterruptibleIterator(task, block.data.asInstanceOf[Iterator[T]])
+    val own = partition.asInstanceOf[ReplicatedRdd.Stored]
+    def again = source.zip(own.ofSource).map { case (rows, split) => rows.iterator(split, task) }
+    val rows =
+      SparkEnv.get.blockManager.get[T](own.block).map(_.data.asInstanceOf[Iterator[T]]).orElse(again).getOrElse {
+        throw new CodedException(
+          ErrorCode.WORKERS_LOST,
+          "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
+      }
+    new InterruptibleIterator(task, rows)
   }
 }
 
@@ -80,7 +86,8 @@ object ReplicatedRdd extends Logging {
       location: String,
       rows: Long,
       bytes: Long,
-      isCopied: Boolean)
+      isCopied: Boolean,
+      ofSource: Option[Partition] = None)
       extends Partition
 
   /** Those that the RDD is computed from. */
@@ -95,14 +102,20 @@ object ReplicatedRdd extends Logging {
    *
    * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
    */
-  def of[T: ClassTag](batches: RDD[T], own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] = {
+  def of[T: ClassTag](batches: RDD[T], own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] =
+    backedBy(None, batches, own)(rowsIn)
+
+  /** The same, where the source may give the same partitions again with no shuffle, or fail. */
+  def backedBy[T: ClassTag](source: Option[RDD[T]], batches: RDD[T], own: Runnable => Unit)(
+      rowsIn: T => Int): ReplicatedRdd[T] = {
     val context = batches.context
-    val replicated = new ReplicatedRdd[T](context)
+    val replicated = new ReplicatedRdd[T](context, source)
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
-    replicated.stored =
-      context.runJob(batches, store(id, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _)
+    replicated.stored = context
+      .runJob(batches, store(id, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _)
+      .map(done => done.copy(ofSource = source.map(_.partitions(done.index))))
     if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
   }
@@ -152,7 +165,7 @@ object ReplicatedRdd extends Logging {
       else if (giveUp.isOverdue()) {
         val reason = s"For $LongestRetrying, no other executor took a copy of rows that this query cannot compute " +
           "again. Check the workers' disks and network, and run it again."
-        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
+        throw new CodedException(ErrorCode.WORKERS_LOST, reason)
       } else {
         SparkSchedulerState.stopIfKilled(TaskContext.get())
         Thread.sleep(RetryMillis)

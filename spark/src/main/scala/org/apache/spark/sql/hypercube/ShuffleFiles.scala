@@ -7,6 +7,7 @@ import scala.util.{Failure, Try, Using}
 import org.apache.spark.SparkEnv
 import org.apache.spark.network.buffer.ManagedBuffer
 import org.apache.spark.network.shuffle.BlockFetchingListener
+import org.apache.spark.scheduler.StageInfo
 import org.apache.spark.shuffle.IndexShuffleBlockResolver
 import org.apache.spark.storage.ShuffleBlockBatchId
 
@@ -67,6 +68,9 @@ final class ShuffleFiles(env: SparkEnv) {
 }
 
 object ShuffleFiles {
+
+  /** The shuffle that a stage writes, if it is a map stage. */
+  def writtenBy(stage: StageInfo): Option[Int] = stage.shuffleDepId
 
   /** About what Spark's transport, TCP and IP add to a read: one request to open the blocks, and one for each. */
   def envelopeBytes(segments: Int): Long = 300 + 220L * segments

@@ -19,7 +19,7 @@ import org.apache.spark.util.Utils
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
 final class SparkSchedulerState(context: SparkContext) {
   def executors: Set[String] = context.schedulerBackend match {
-    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet
+    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet -- FailingDisks.withdrawn(context)
     case _ => Set(SparkContext.DRIVER_IDENTIFIER)
   }
 
@@ -43,7 +43,8 @@ final class SparkSchedulerState(context: SparkContext) {
 
   /**
    * Offers a stage no slot until just after one of its tasks has ended. Spark would otherwise give that task's slot
-   * straight back to the same stage, for ever, when it is another executor that the stage needs.
+   * straight back to the same stage, for ever, when it is another executor that the stage needs. Fair sharing likewise
+   * gives a slot back to the analyst who has left it, so a task that has often been declined then goes first.
    *
    * @param instead where the task may run again, although its input is elsewhere
    */
@@ -57,6 +58,7 @@ final class SparkSchedulerState(context: SparkContext) {
           for (held <- pen) {
             held.parent.removeSchedulable(held)
             held.schedulableQueue.forEach(held.parent.addSchedulable(_))
+            if (TaskPlacement.attemptOf(tasks, task) >= SparkSchedulerState.StuckAttempt) putFirst(tasks)
           }
         }
         if (!context.isStopped) context.schedulerBackend.reviveOffers()
@@ -74,6 +76,15 @@ final class SparkSchedulerState(context: SparkContext) {
         release(tasks, pen, SparkSchedulerState.MaxPolls)
       }
     }
+  }
+
+  /** Until one of its tasks starts, or for a second. The caller holds the scheduler's lock. */
+  private def putFirst(tasks: TaskSetManager): Unit = {
+    val (scheduler, front) = (context.taskScheduler, new SparkSchedulerState.FrontPool(tasks))
+    scheduler.rootPool.addSchedulable(front)
+    CompletableFuture
+      .delayedExecutor(1, TimeUnit.SECONDS, _.run())
+      .execute(() => scheduler.synchronized(scheduler.rootPool.removeSchedulable(front)))
   }
 
   /** Each executor's host, and the preferred location that names the executor. */
@@ -107,10 +118,20 @@ final class SparkSchedulerState(context: SparkContext) {
 
 object SparkSchedulerState {
   private val MaxPolls = 20
+  private val StuckAttempt = 8
 
   /** In a pool that offers nothing, a stage still hears of lost executors. */
   private final class SilentPool(name: String) extends Pool(name, SchedulingMode.FIFO, 0, 1) {
     override def getSortedTaskSetQueue: ArrayBuffer[TaskSetManager] = ArrayBuffer.empty
+  }
+
+  /** Always short of its share, and so first. It only lists the stage, which stays in its own pool. */
+  private final class FrontPool(tasks: TaskSetManager)
+      extends Pool(s"first ${tasks.name} ${TaskPlacement.started(tasks)}", SchedulingMode.FIFO, Int.MaxValue, 1) {
+    private val started = TaskPlacement.started(tasks)
+
+    override def getSortedTaskSetQueue: ArrayBuffer[TaskSetManager] =
+      ArrayBuffer(tasks).filter(TaskPlacement.started(_) == started)
   }
 
   private def soon(work: Runnable): Unit =
@@ -131,5 +152,9 @@ object SparkSchedulerState {
   /** Lets this thread evaluate expressions for the task, which read their settings from its context. */
   def actFor(task: TaskContext): Unit = TaskContext.setTaskContext(task)
 
-  def stopIfKilled(task: TaskContext): Unit = task.killTaskIfInterrupted()
+  /** This is also where a query that is held to its share pauses, so no lock that other queries need may be held. */
+  def stopIfKilled(task: TaskContext): Unit = {
+    task.killTaskIfInterrupted()
+    if (HeldTasks.throttle.holdsAny) HeldTasks.pace(task)
+  }
 }

@@ -20,7 +20,7 @@ object TaskResources {
     lazy val storage = new ExecutorStorage(env)
     val memory =
       new ExecutionMemory(task).capped(mostBytes.getOrElse(ExecutorStorage.poolBytes(env) / cores / PartsOfAShare))
-    new OperatorContext(memory, () => storage.scratchFile(), () => task.killTaskIfInterrupted())
+    new OperatorContext(memory, () => storage.scratchFile(), () => SparkSchedulerState.stopIfKilled(task))
   }
 
   private final class ExecutionMemory(task: TaskContext)

@@ -2,6 +2,7 @@ package org.apache.hadoop.hdfs.server.namenode;
 
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.qjournal.client.JournalEpochs;
 import org.apache.hadoop.hdfs.qjournal.client.LeaderTerm;
@@ -27,7 +28,17 @@ import org.apache.hadoop.util.StringUtils;
 @Metrics(name = "NameNode", context = "dfs")
 public final class ConfirmingNameNode extends NameNode {
     ConfirmingNameNode(Configuration settings) throws IOException {
-        super(settings);
+        super(withSynchronousLog(settings));
+    }
+
+    /**
+     * HDFS's asynchronous log numbers a change before it writes it. A flush in between, such as {@link DurableReplies}
+     * asks for, counts that change as journalled. See journal/bug-edit-acknowledged-unjournalled.md.
+     */
+    private static Configuration withSynchronousLog(Configuration settings) {
+        var own = new HdfsConfiguration(settings);
+        own.setBoolean(DFSConfigKeys.DFS_NAMENODE_EDITS_ASYNC_LOGGING, false);
+        return own;
     }
 
     public static void main(String[] arguments) {

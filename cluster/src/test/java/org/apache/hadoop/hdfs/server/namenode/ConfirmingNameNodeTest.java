@@ -7,15 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.ReservedPorts;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +35,6 @@ import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
 import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
-import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.util.ExitUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +51,7 @@ class ConfirmingNameNodeTest {
     Path folder;
 
     private final List<JournalNode> journals = new ArrayList<>();
-    private final List<Integer> ports = List.copyOf(NetUtils.getFreeSocketPorts(4));
+    private final List<Integer> ports = new ArrayList<>();
     private NameNode first;
     private NameNode second;
     private DFSClient client;
@@ -57,6 +61,9 @@ class ConfirmingNameNodeTest {
         InProcessHdfs.prepare();
         ExitUtil.disableSystemExit();
         ExitUtil.resetFirstExitException();
+        while (ports.size() < 4) {
+            ports.add(ReservedPorts.take());
+        }
         for (int i = 0; i < 3; i++) {
             startJournal("journal" + i);
         }
@@ -120,6 +127,27 @@ class ConfirmingNameNodeTest {
             resumed.complete(null);
         }
         assertFalse(seen.get());
+    }
+
+    @Test
+    void aChangeThatOvertakesAReadersFlushOutlivesTheNameNode() throws Exception {
+        var log = first.getNamesystem().getEditLog();
+        first.getNamesystem().writeLock();
+        synchronized (log) {
+            inBackground(Executors.callable(log::logSyncAll));
+            await("the flush", PATIENCE, () -> isAwaited(log));
+            log.logDelete("/old", 0, false);
+        }
+        first.getNamesystem().writeUnlock();
+        log.logSync();
+        deposeTheFirstAndMake("/new");
+        assertFalse(client.exists("/old"), "the acknowledged change is lost");
+    }
+
+    private static boolean isAwaited(Object monitor) {
+        return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                .map(ThreadInfo::getLockInfo)
+                .anyMatch(lock -> lock != null && lock.getIdentityHashCode() == System.identityHashCode(monitor));
     }
 
     private void deposeTheFirstAndMake(String path) throws IOException {

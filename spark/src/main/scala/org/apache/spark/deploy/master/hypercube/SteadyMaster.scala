@@ -1,14 +1,22 @@
 package org.apache.spark.deploy.master.hypercube
 
-import java.util.concurrent.TimeUnit
+import java.util.concurrent.{CompletableFuture, TimeUnit}
 
 import scala.collection.mutable
 import scala.concurrent.duration._
+import scala.io.Source
 
 import org.apache.spark.{SecurityManager, SparkConf}
-import org.apache.spark.deploy.DeployMessages.{ExecutorStateChanged, Heartbeat, RegisterApplication, RegisterWorker}
+import org.apache.spark.deploy.DeployMessages._
 import org.apache.spark.deploy.ExecutorState
-import org.apache.spark.deploy.master.{Master, MasterArguments, RecoveryState, WorkerInfo, WorkerState}
+import org.apache.spark.deploy.master.{
+  ApplicationState,
+  Master,
+  MasterArguments,
+  RecoveryState,
+  WorkerInfo,
+  WorkerState
+}
 import org.apache.spark.deploy.master.MasterMessages.CheckForWorkerTimeOut
 import org.apache.spark.executor.ExecutorExitCode
 import org.apache.spark.internal.config.Worker.WORKER_TIMEOUT
@@ -31,6 +39,12 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
   private val silentLooks = mutable.Map.empty[String, Int]
   @volatile private var lastLook = Deadline.now
 
+  /** None until its supervisor has seen it lead. So if no master has a supervisor, the last one stays. */
+  private var supervisorsSilentLooks = Option.empty[Int]
+
+  /** Only the leader's supervisor dismisses a frozen gateway, so a leader that has lost its own must give way. */
+  val supervisorLost = new CompletableFuture[Unit]
+
   override def onStart(): Unit = {
     super.onStart()
     val look: Runnable = () => {
@@ -44,16 +58,26 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
   override def receive: PartialFunction[Any, Unit] = { case message =>
     haltIfFrozen()
     message match {
-      case Look => dismissSilentWorkers()
+      case Look =>
+        dismissSilentWorkers()
+        supervisorsSilentLooks = supervisorsSilentLooks.map(_ + 1)
+        if (supervisorsSilentLooks.exists(_ > SupervisorsLooks)) supervisorLost.complete(())
+      case Supervised => supervisorsSilentLooks = Some(0)
       case Wake(worker) => worker.coresUsed -= worker.cores
+      case Drop(application) => idToApp.get(application).foreach(removeApplication(_, ApplicationState.KILLED))
       case CheckForWorkerTimeOut =>
       // The worker has been told of this master, and will say which executors it runs. If it were registered before
       // that, Spark would kill them as strangers.
-      case again: RegisterWorker if idToWorker.get(again.id).exists(_.state == WorkerState.UNKNOWN) =>
+      case again: RegisterWorker if isBeingRecovered(again.id) =>
+      // A worker that was cut off may say so after it has registered anew. Spark would count its executor twice, and
+      // never free its cores.
+      case late: WorkerSchedulerStateResponse if !isBeingRecovered(late.id) =>
       // A driver that has lost power leaves its connection open, and Spark would ignore its successor at that address.
-      case RegisterApplication(_, driver) =>
+      case RegisterApplication(description, driver) =>
         if (connectionAt(driver.address).exists(!RpcConnection.of(driver).contains(_))) dismiss(driver.address)
-        super.receive(message)
+        val limit =
+          if (description.command.environment.contains(StandsBy)) Some(0) else description.initialExecutorLimit
+        super.receive(RegisterApplication(description.copy(initialExecutorLimit = limit), driver))
       case Heartbeat(worker, _) =>
         silentLooks -= worker
         super.receive(message)
@@ -64,13 +88,15 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
   override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = { case message =>
     haltIfFrozen()
     message match {
+      case HasDropped(application, asker) =>
+        context.reply(state == RecoveryState.ALIVE && idToApp.contains(asker) && !idToApp.contains(application))
       case ExecutorStateChanged(application, id, ending, _, code) =>
         val worker = idToApp.get(application).flatMap(_.executors.get(id)).map(_.worker)
         if (code.contains(ExecutorExitCode.DISK_STORE_FAILED_TO_CREATE_DIR)) worker.foreach(rest(_, patience * 3))
         else if (ending == ExecutorState.FAILED) worker.foreach(rest(_, patience / 4))
-      case _ =>
+        super.receiveAndReply(context)(message)
+      case _ => super.receiveAndReply(context)(message)
     }
-    super.receiveAndReply(context)(message)
   }
 
   /** After a cut, the connection of a dead process can fail minutes late, when another has registered at its address. */
@@ -78,6 +104,8 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
     haltIfFrozen()
     if (!connectionAt(address).exists(_.getChannel.isActive)) dismiss(address)
   }
+
+  private def isBeingRecovered(worker: String) = idToWorker.get(worker).exists(_.state == WorkerState.UNKNOWN)
 
   private def dismiss(address: RpcAddress): Unit = super.onDisconnected(address)
 
@@ -117,18 +145,38 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
 }
 
 object SteadyMaster {
+
+  /**
+   * An application with this variable in its executors' environment gets none until it asks, also from a master that has
+   * taken over. Spark itself allows that only with dynamic allocation.
+   */
+  val StandsBy: String = "HYPERCUBE_STANDS_BY"
+
   private val Looks = 20
 
-  private case object Look
-  private final case class Wake(worker: WorkerInfo)
+  /** One round of a supervisor's questions to silent machines can take one and a half patiences. */
+  private val SupervisorsLooks = 3 * Looks
 
-  /** Takes the arguments of Spark's own master. */
+  private[hypercube] case object Look
+  private[hypercube] case object Supervised
+  private final case class Wake(worker: WorkerInfo)
+  private final case class Drop(application: String)
+
+  /** Takes the arguments of Spark's own master. Each line of its input, which its supervisor writes, names an application to drop, or is empty to show that the supervisor lives. */
   def main(words: Array[String]): Unit = {
     val conf = new SparkConf
     val arguments = new MasterArguments(words, conf)
     val security = new SecurityManager(conf)
     val env = RpcEnv.create(Master.SYSTEM_NAME, arguments.host, arguments.port, conf, security)
-    env.setupEndpoint(Master.ENDPOINT_NAME, new SteadyMaster(env, arguments.webUiPort, security, conf))
+    val endpoint = new SteadyMaster(env, arguments.webUiPort, security, conf)
+    endpoint.supervisorLost.thenRun { () =>
+      System.err.println("Error: this master's supervisor has long been silent, so another master is to lead.")
+      Runtime.getRuntime.halt(1)
+    }
+    val master = env.setupEndpoint(Master.ENDPOINT_NAME, endpoint)
+    ThreadUtils
+      .newDaemonSingleThreadExecutor("master-input")
+      .execute(() => Source.stdin.getLines().foreach(line => master.send(if (line.isEmpty) Supervised else Drop(line))))
     env.awaitTermination()
   }
 }

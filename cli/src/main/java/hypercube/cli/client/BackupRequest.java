@@ -1,0 +1,110 @@
+package hypercube.cli.client;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.BackgroundThreads;
+import hypercube.gateway.Json;
+import hypercube.store.Backup;
+import hypercube.store.Inventory;
+import hypercube.store.disk.LocationParser;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Row;
+
+/**
+ * A copy of the store, out of it or into it. The files pass through this process only if the cluster cannot see the folder.
+ *
+ * @param folder a path on this machine, or a URL
+ */
+public record BackupRequest(String folder, Optional<Long> version) {
+    /** @param version the latest in the copy */
+    public record Copied(String status, long version, long versions, int files) {
+        public String text() {
+            return (versions == 1 ? "version %2$d" : "%,d versions, up to version %d").formatted(versions, version)
+                    + ", in %,d files".formatted(files);
+        }
+    }
+
+    public Copied backUp(FailoverSession gateways) {
+        if (LocationParser.isUrl(folder)) {
+            return call("backup", "out", folder, gateways);
+        }
+        Backup backup = Backup.at(LocationParser.onDisk(folder).toString(), new Configuration());
+        backup.requireFree();
+        return gateways.seeLocalFiles()
+                ? call("backup", "out", backup.folder().toString(), gateways)
+                : download(backup, gateways);
+    }
+
+    public Copied restore(FailoverSession gateways) {
+        var source = new LoadSourceArgument("backup", folder);
+        if (!LocationParser.isUrl(folder) && !Files.isDirectory(Path.of(folder))) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, folder + " is not a folder.");
+        }
+        return call("restore", "url", source.locate(gateways).url(), gateways);
+    }
+
+    private Copied call(String procedure, String parameter, String url, FailoverSession gateways) {
+        Row copied = gateways.withFailover(gateway -> gateway.call(procedure, withVersion(parameter, url)))
+                .get(0);
+        return new Copied("complete", copied.getLong(0), copied.getLong(1), copied.getInt(2));
+    }
+
+    /** The pins are in the store, so the download goes on at another gateway if this one is lost. */
+    private Copied download(Backup backup, FailoverSession gateways) {
+        String pin = "backup-" + UUID.randomUUID();
+        try {
+            Row listed = gateways.withFailover(gateway -> gateway.call("list_backup", withVersion("name", pin)))
+                    .get(0);
+            Inventory inventory = Json.read(listed.getString(0), Inventory.class);
+            var begun = new AtomicInteger();
+            int files = inventory.files().size();
+            backup.write(inventory, name -> {
+                gateways.progress()
+                        .show(begun.getAndIncrement() / (double) files, "copying %,d files".formatted(files));
+                return open(name, gateways);
+            });
+            return new Copied("complete", inventory.latest(), inventory.versions(), files);
+        } finally {
+            BackgroundThreads.run(() -> gateways.current().call("unpin", Map.of("name", pin)))
+                    .exceptionally(leftToLapse -> null)
+                    .join();
+        }
+    }
+
+    private static InputStream open(String name, FailoverSession gateways) {
+        return new SequenceInputStream(Iterators.asEnumeration(new AbstractIterator<InputStream>() {
+            private long offset;
+            private boolean hasEnded;
+
+            @Override
+            protected InputStream computeNext() {
+                if (hasEnded) {
+                    return endOfData();
+                }
+                Row chunk = gateways.withFailover(
+                                gateway -> gateway.call("read_stored", Map.of("name", name, "offset", offset)))
+                        .get(0);
+                byte[] bytes = chunk.getAs("bytes");
+                offset += bytes.length;
+                hasEnded = chunk.<Boolean>getAs("is_last");
+                return new ByteArrayInputStream(bytes);
+            }
+        }));
+    }
+
+    private Map<String, Object> withVersion(String parameter, String value) {
+        return version.<Map<String, Object>>map(number -> Map.of(parameter, value, "version", number))
+                .orElse(Map.of(parameter, value));
+    }
+}

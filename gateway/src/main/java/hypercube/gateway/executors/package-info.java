@@ -1,2 +1,0 @@
-/** How gateways share the cluster's executors. */
-package hypercube.gateway.executors;

@@ -1,0 +1,21 @@
+package hypercube.gateway.leadership;
+
+/**
+ * What the gateways keep in ZooKeeper.
+ *
+ * @param leader the active gateway
+ * @param offered whether it wants a standby to take over
+ */
+record LeaderRecord(GatewayIdentity leader, long epoch, boolean offered) {
+    static LeaderRecord first(GatewayIdentity leader) {
+        return new LeaderRecord(leader, System.currentTimeMillis(), false);
+    }
+
+    LeaderRecord takenBy(GatewayIdentity successor) {
+        return new LeaderRecord(successor, Math.max(epoch + 1, System.currentTimeMillis()), false);
+    }
+
+    LeaderRecord withOffer(boolean offering) {
+        return new LeaderRecord(leader, epoch, offering);
+    }
+}

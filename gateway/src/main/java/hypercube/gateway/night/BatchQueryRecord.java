@@ -1,0 +1,105 @@
+package hypercube.gateway.night;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import hypercube.gateway.CodedFailure;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What night.json says of one query. Its figures total all of its runs, the failed ones too.
+ *
+ * @param completionSeconds from the night's start until the result was published
+ * @param error why the query failed in the end
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+@JsonInclude(JsonInclude.Include.NON_NULL)
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record BatchQueryRecord(
+        String name,
+        String analyst,
+        Status status,
+        Long resultRows,
+        Double completionSeconds,
+        CodedFailure error,
+        List<QueryAttempt> runs) {
+
+    public enum Status {
+        @JsonProperty("waiting")
+        WAITING,
+        @JsonProperty("running")
+        RUNNING,
+        @JsonProperty("complete")
+        COMPLETE,
+        @JsonProperty("failed")
+        FAILED
+    }
+
+    static BatchQueryRecord waiting(String name, List<QueryAttempt> earlierRuns) {
+        return new BatchQueryRecord(name, PendingQuery.analystOf(name), Status.WAITING, null, null, null, earlierRuns);
+    }
+
+    /** Adds a run that has begun, or replaces it now that it has ended. */
+    BatchQueryRecord with(QueryAttempt run) {
+        var others = runs.stream().filter(other -> !other.id().equals(run.id()));
+        var all = Stream.concat(others, Stream.of(run)).toList();
+        return new BatchQueryRecord(name, analyst, Status.RUNNING, null, null, null, all);
+    }
+
+    BatchQueryRecord completed(long rows, double atSeconds) {
+        return new BatchQueryRecord(name, analyst, Status.COMPLETE, rows, atSeconds, null, runs);
+    }
+
+    /** Once the night has ended nothing is running. */
+    BatchQueryRecord stopped() {
+        return status == Status.RUNNING
+                ? new BatchQueryRecord(name, analyst, Status.WAITING, null, null, null, runs)
+                : this;
+    }
+
+    BatchQueryRecord failed(CodedFailure why) {
+        return new BatchQueryRecord(name, analyst, Status.FAILED, null, null, why, runs);
+    }
+
+    boolean hasEnded() {
+        return status == Status.COMPLETE || status == Status.FAILED;
+    }
+
+    @JsonProperty("attempts")
+    int attempts() {
+        return runs.size();
+    }
+
+    @JsonProperty("estimated_rows")
+    long estimatedRows() {
+        return runs.stream().mapToLong(QueryAttempt::estimatedRows).sum();
+    }
+
+    @JsonProperty("shuffled_rows")
+    long shuffledRows() {
+        return runs.stream().mapToLong(QueryAttempt::shuffledRows).sum();
+    }
+
+    @JsonProperty("physical_rows")
+    long physicalRows() {
+        return runs.stream().mapToLong(QueryAttempt::physicalRows).sum();
+    }
+
+    @JsonProperty("other_rows")
+    long otherRows() {
+        return runs.stream().mapToLong(QueryAttempt::otherRows).sum();
+    }
+
+    @JsonProperty("network_bytes")
+    long networkBytes() {
+        return runs.stream().mapToLong(QueryAttempt::networkBytes).sum();
+    }
+
+    @JsonProperty("seconds")
+    double seconds() {
+        return runs.stream().mapToDouble(QueryAttempt::seconds).sum();
+    }
+}

@@ -1,0 +1,114 @@
+package hypercube.gateway.sql;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.TableDraft;
+import hypercube.store.catalog.VersionCatalog;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
+import org.apache.spark.sql.catalyst.plans.logical.CreateView;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.DropTable;
+import org.apache.spark.sql.catalyst.plans.logical.DropView;
+import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
+import org.apache.spark.sql.catalyst.plans.logical.UnresolvedWith;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import scala.collection.immutable.Seq;
+
+/** A parsed statement that changes one of the store's tables or views, and so publishes a version. */
+record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
+    /** Empty for any other statement, such as one about a temporary view or another catalog. */
+    static Optional<ChangeStatement> of(SparkSession session, String sql, LogicalPlan plan) {
+        boolean creates = plan instanceof CreateView || plan instanceof V2CreateTablePlan;
+        return targetOf(plan)
+                .flatMap(ChangeStatement::nameOf)
+                .filter(name -> creates || !session.sessionState().catalog().isTempView(name))
+                .flatMap(name -> GatewayCatalog.identifierOf(session, asJava(name)))
+                .map(target -> new ChangeStatement(sql, plan, target));
+    }
+
+    /** Carries the statement out on the draft of its table. */
+    void applyTo(TableDraft draft, SparkSession session) {
+        Optional<Boolean> isView = draft.found().map(found -> found.traits().view() != null);
+        boolean isAboutView = plan instanceof CreateView || plan instanceof DropView;
+        if (isView.equals(Optional.of(!isAboutView))) {
+            throw mistake("%s is a %s, and this statement is for a %s."
+                    .formatted(draft.name(), kind(!isAboutView), kind(isAboutView)));
+        } else if (plan instanceof CreateView view) {
+            if (isView.isEmpty() || view.replace()) {
+                VersionCatalog.of(session).defineView(draft, queryOf(view));
+            } else if (!view.allowExisting()) {
+                throw mistake("The view %s exists already. Write CREATE OR REPLACE VIEW.".formatted(draft.name()));
+            }
+        } else if (plan instanceof DropView drop) {
+            if (isView.isEmpty() && !drop.ifExists()) {
+                throw mistake("There is no view %s.".formatted(draft.name()));
+            }
+            draft.drop();
+        } else {
+            SparkInternals.carryOut(session, plan);
+        }
+    }
+
+    private static String queryOf(CreateView view) {
+        String query = view.originalText().get();
+        String columns = asJava(view.userSpecifiedColumns()).stream()
+                .map(column -> QuotingUtils.quoteIdentifier(column._1()))
+                .collect(Collectors.joining(", "));
+        return columns.isEmpty() ? query : "SELECT * FROM (%s\n) AS named(%s)".formatted(query, columns);
+    }
+
+    private static Optional<LogicalPlan> targetOf(LogicalPlan plan) {
+        if (plan instanceof UnresolvedWith with) {
+            return targetOf(with.child());
+        } else if (plan instanceof InsertIntoStatement insert) {
+            return Optional.of(insert.table());
+        } else if (plan instanceof V2CreateTablePlan create) {
+            return Optional.of(create.name());
+        }
+        boolean isFirstChild = Stream.of(
+                        DeleteFromTable.class,
+                        UpdateTable.class,
+                        MergeIntoTable.class,
+                        TruncateTable.class,
+                        DropTable.class,
+                        DropView.class,
+                        CreateView.class)
+                .anyMatch(kind -> kind.isInstance(plan));
+        return isFirstChild ? Optional.of(plan.children().head()) : Optional.empty();
+    }
+
+    private static Optional<Seq<String>> nameOf(LogicalPlan target) {
+        if (target instanceof SubqueryAlias alias) {
+            return nameOf(alias.child());
+        } else if (target instanceof UnresolvedRelation relation) {
+            return Optional.of(relation.multipartIdentifier());
+        } else if (target instanceof UnresolvedTable table) {
+            return Optional.of(table.multipartIdentifier());
+        }
+        return target instanceof UnresolvedIdentifier name ? Optional.of(name.nameParts()) : Optional.empty();
+    }
+
+    private static String kind(boolean isView) {
+        return isView ? "view" : "table";
+    }
+
+    private static CodedException mistake(String reason) {
+        return new CodedException(ErrorCode.BAD_SQL, reason);
+    }
+}

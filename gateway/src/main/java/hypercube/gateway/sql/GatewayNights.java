@@ -1,0 +1,35 @@
+package hypercube.gateway.sql;
+
+import hypercube.gateway.leadership.Leadership;
+import hypercube.gateway.night.NightRegistry;
+import hypercube.gateway.query.ServerContext;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.spark.sql.classic.SparkSession;
+
+/** The nights of this process, which has one driver at a time. */
+public final class GatewayNights {
+    /** A pin lasts for a day, so many renewals in a row may fail. */
+    private static final Duration PIN_RENEWAL = Duration.ofMinutes(10);
+
+    static final NightRegistry REGISTRY = new NightRegistry(PIN_RENEWAL);
+
+    static {
+        Runtime.getRuntime().addShutdownHook(new Thread(REGISTRY::shutDown));
+    }
+
+    private GatewayNights() {}
+
+    /** Has nights outlive this gateway, and has it take over those of others once it is active. Call it before any client comes. */
+    public static void serve(ServerContext server, SparkSession session) {
+        REGISTRY.keepIn(ServerContext.folder(server.conf(), "nights"));
+        Leadership leadership = server.leadership();
+        leadership.whenActive(epoch -> REGISTRY.takeOverWhile(
+                leadership::isActive,
+                night -> new SessionBatchEngine(server, NightSessions.anew(session, night), night)));
+    }
+
+    public static Map<String, Long> gauges() {
+        return REGISTRY.gauges();
+    }
+}

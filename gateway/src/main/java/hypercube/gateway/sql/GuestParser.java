@@ -1,0 +1,84 @@
+package hypercube.gateway.sql;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.catalyst.FunctionIdentifier;
+import org.apache.spark.sql.catalyst.TableIdentifier;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.parser.ParameterContext;
+import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.catalyst.parser.ParserInterface;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
+import scala.collection.immutable.Seq;
+
+/** On a site's own Spark, only our own statements go to the {@link GatewayParser}. All others stay the site's parser's. */
+record GuestParser(SparkSession session, ParserInterface host) implements ParserInterface {
+    private static final Pattern CALL = Pattern.compile("(?i)\\s*+CALL\\s++(?:hypercube\\.)?(\\w++)\\s*+\\(");
+
+    @Override
+    public LogicalPlan parsePlan(String sql) throws ParseException {
+        return parserOf(sql).parsePlan(sql);
+    }
+
+    @Override
+    public LogicalPlan parsePlanWithParameters(String sql, ParameterContext context) throws ParseException {
+        return parserOf(sql).parsePlanWithParameters(sql, context);
+    }
+
+    @Override
+    public LogicalPlan parseQuery(String sql) throws ParseException {
+        return host.parseQuery(sql);
+    }
+
+    @Override
+    public Expression parseExpression(String sql) throws ParseException {
+        return host.parseExpression(sql);
+    }
+
+    @Override
+    public TableIdentifier parseTableIdentifier(String sql) throws ParseException {
+        return host.parseTableIdentifier(sql);
+    }
+
+    @Override
+    public FunctionIdentifier parseFunctionIdentifier(String sql) throws ParseException {
+        return host.parseFunctionIdentifier(sql);
+    }
+
+    @Override
+    public Seq<String> parseMultipartIdentifier(String sql) throws ParseException {
+        return host.parseMultipartIdentifier(sql);
+    }
+
+    @Override
+    public StructType parseRoutineParam(String sql) throws ParseException {
+        return host.parseRoutineParam(sql);
+    }
+
+    @Override
+    public StructType parseTableSchema(String sql) throws ParseException {
+        return host.parseTableSchema(sql);
+    }
+
+    @Override
+    public DataType parseDataType(String sql) throws ParseException {
+        return host.parseDataType(sql);
+    }
+
+    private ParserInterface parserOf(String sql) {
+        Matcher call = CALL.matcher(sql);
+        boolean isOurs = call.lookingAt()
+                ? GatewayCatalog.PROCEDURES.containsKey(call.group(1).toLowerCase(Locale.ROOT))
+                : GatewayParser.EXPLAIN_ANALYZE.matcher(sql).lookingAt()
+                        || SessionParameters.of(session, sql).nonEmpty();
+        if (!isOurs) {
+            return host;
+        }
+        GuestDriver.serve(session);
+        return new GatewayParser(session, host);
+    }
+}

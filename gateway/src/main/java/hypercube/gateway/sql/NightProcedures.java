@@ -1,0 +1,231 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.UserRole.ANALYST;
+import static hypercube.gateway.sql.GatewayNights.REGISTRY;
+import static hypercube.gateway.sql.Procedure.optional;
+import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.apache.spark.sql.types.DataTypes.IntegerType;
+import static org.apache.spark.sql.types.DataTypes.StringType;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.Json;
+import hypercube.gateway.access.RequestToken;
+import hypercube.gateway.night.BatchOptions;
+import hypercube.gateway.night.BatchSummary;
+import hypercube.gateway.night.ClientNightFolder;
+import hypercube.gateway.night.FolderRequest;
+import hypercube.gateway.night.NightProgress;
+import hypercube.gateway.night.NightSubmission;
+import hypercube.gateway.night.RunningNight;
+import hypercube.gateway.query.ServerContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
+
+/** The procedures that run, list and cancel nights. A night is known by its {@code out}. */
+final class NightProcedures {
+    private static final String NIGHT_COLUMNS = "night STRING, notes ARRAY<STRING>";
+    private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
+    private static final ProcedureParameter OUT = required("out", StringType);
+
+    static final List<Procedure> ALL = List.of(
+            new Procedure(
+                    "night",
+                    "Runs queries over one version, or what is missing of them, and gives night.json. With detach, it answers once they are accepted.",
+                    ANALYST,
+                    List.of(
+                            required("queries", StringType),
+                            OUT,
+                            optional("detach", BooleanType),
+                            optional("options", StringType)),
+                    NightProcedures::night),
+            new Procedure(
+                    "nights",
+                    "Lists the nights that run: an analyst's own, or everybody's for an operator. With out, that one and its notes.",
+                    ANALYST,
+                    List.of(
+                            optional("out", StringType),
+                            optional("notes_seen", IntegerType),
+                            optional("id", StringType)),
+                    NightProcedures::nights),
+            new Procedure(
+                    "cancel_night",
+                    "Stops a night, and gives its last night.json. Its published results stay.",
+                    ANALYST,
+                    List.of(OUT),
+                    NightProcedures::cancel),
+            new Procedure(
+                    "night_requests",
+                    "Gives what a night wants read or written in its folder, to the client on whose machine that is.",
+                    ANALYST,
+                    List.of(OUT),
+                    NightProcedures::requests),
+            new Procedure(
+                    "night_replies",
+                    "Answers those requests.",
+                    ANALYST,
+                    List.of(OUT, required("replies", StringType)),
+                    NightProcedures::replies));
+
+    private NightProcedures() {}
+
+    private static ProcedureResult night(ProcedureCall call) throws Exception {
+        NightSubmission submission = submissionOf(call);
+        ServerContext server = call.serverContext();
+        server.audit().starting(call.user().name(), "night");
+        RunningNight night = REGISTRY.submit(
+                submission,
+                () -> new SessionBatchEngine(server, NightSessions.copyOf(call.session(), submission), submission),
+                call.user().mayDoAnything() ? Integer.MAX_VALUE : GatewaySetting.ANALYST_SESSIONS.count(server.conf()));
+        return answer(
+                night,
+                submission.detached()
+                        ? night.detach()
+                        : night.attend(submission.options().id()));
+    }
+
+    private static NightSubmission submissionOf(ProcedureCall call) throws IOException {
+        var night = new NightSubmission(
+                call.user().name(),
+                RequestToken.ofThisThread(),
+                StringUtils.stripEnd(call.text("out"), "/"),
+                placeOf(call),
+                ExplainBatchProcedure.textsByName(call),
+                json(call, "options", "{}", BatchOptions.class),
+                NightSessions.describe(call.session()),
+                call.flag("detach"));
+        if (night.queries().isEmpty() && night.options().unreadable().isEmpty()) {
+            throw call.bad("queries", "must hold a query");
+        }
+        if (night.detached() && night.options().clientFolder() != null) {
+            throw call.bad("detach", "needs a folder that the cluster writes");
+        }
+        if (night.detached() && !night.session().repeatable() && REGISTRY.keepsNights()) {
+            throw call.bad(
+                    "detach",
+                    "needs a session without temporary views, variables or functions, which the next gateway would lack");
+        }
+        return night;
+    }
+
+    private static ProcedureResult nights(ProcedureCall call) throws IOException {
+        Optional<String> place =
+                call.find("out", String.class).isPresent() ? Optional.of(placeOf(call)) : Optional.empty();
+        long seen = place.isPresent() ? call.number("notes_seen", 0, 0, Integer.MAX_VALUE) : Long.MAX_VALUE;
+        return ProcedureResult.rows(
+                "out STRING, id STRING, owner STRING, detached BOOLEAN, progress DOUBLE, activity STRING, notes ARRAY<STRING>",
+                REGISTRY.all().stream()
+                        .filter(night -> maySee(call, night)
+                                && place.stream().allMatch(night.submission().place()::equals))
+                        .filter(night -> call.find("id", String.class).stream().allMatch(night::answers))
+                        .map(night -> {
+                            NightSubmission submission = night.submission();
+                            NightProgress progress = night.progress();
+                            return RowFactory.create(
+                                    submission.place(),
+                                    submission.options().id(),
+                                    submission.user(),
+                                    submission.detached(),
+                                    progress.fraction(),
+                                    progress.activity(),
+                                    progress.notes().stream().skip(seen).toList());
+                        })
+                        .toList());
+    }
+
+    private static ProcedureResult cancel(ProcedureCall call) throws Exception {
+        String caller = call.user().name();
+        var why = new CodedFailure(
+                ErrorCode.CANCELLED,
+                "The night was cancelled by %s. Run the same command again to go on.".formatted(caller));
+        Optional<RunningNight> running = REGISTRY.find(placeOf(call));
+        if (running.isEmpty()) {
+            BatchSummary last = REGISTRY.cancelEnded(placeOf(call), why)
+                    .orElseThrow(() -> new CodedException(
+                            ErrorCode.BAD_OPTION, "No night is running in " + call.text("out") + "."));
+            return ProcedureResult.row(NIGHT_COLUMNS, Json.write(last), List.of());
+        }
+        RunningNight night = running.get();
+        if (!maySee(call, night)) {
+            throw call.serverContext()
+                    .audit()
+                    .refused(caller, "cancel_night", call.user().forbidden("cancel another's night"));
+        }
+        BatchSummary ended = night.cancel(why);
+        // Its client may have left just before.
+        BatchSummary summary = night.clientFolder().isPresent()
+                ? ended
+                : REGISTRY.cancelEnded(placeOf(call), why).orElse(ended);
+        call.serverContext()
+                .audit()
+                .did(caller, "cancel_night", Map.of("out", night.submission().place()));
+        return answer(night, summary);
+    }
+
+    private static ProcedureResult requests(ProcedureCall call) throws Exception {
+        Optional<ClientNightFolder> folder = clientFolder(call, LONGEST_POLL);
+        List<FolderRequest> requests = folder.isPresent() ? folder.get().takeRequests(LONGEST_POLL) : List.of();
+        return ProcedureResult.rows(
+                "number BIGINT, action STRING, name STRING, text STRING, bytes BINARY",
+                requests.stream()
+                        .map(request -> RowFactory.create(
+                                request.number(),
+                                request.action().name(),
+                                request.name(),
+                                request.text(),
+                                request.bytes()))
+                        .toList());
+    }
+
+    private static ProcedureResult replies(ProcedureCall call) throws Exception {
+        FolderRequest.Reply[] replies = json(call, "replies", "[]", FolderRequest.Reply[].class);
+        Optional<ClientNightFolder> folder = clientFolder(call, Duration.ZERO);
+        folder.ifPresent(served -> Stream.of(replies).filter(Objects::nonNull).forEach(served::answer));
+        return ProcedureResult.row("running BOOLEAN", folder.isPresent());
+    }
+
+    private static Optional<ClientNightFolder> clientFolder(ProcedureCall call, Duration wait) throws Exception {
+        return REGISTRY.await(placeOf(call), wait)
+                .filter(night -> night.submission().user().equals(call.user().name()))
+                .flatMap(RunningNight::clientFolder);
+    }
+
+    private static boolean maySee(ProcedureCall call, RunningNight night) {
+        return call.user().mayDoAnything()
+                || night.submission().user().equals(call.user().name());
+    }
+
+    private static String placeOf(ProcedureCall call) throws IOException {
+        Path out = call.place("out");
+        return GatewayFiles.of(out).makeQualified(out).toString();
+    }
+
+    private static <T> T json(ProcedureCall call, String parameter, String fallback, Class<T> type) {
+        try {
+            return Optional.ofNullable(
+                            Json.read(call.find(parameter, String.class).orElse(fallback), type))
+                    .orElseThrow(() -> call.bad(parameter, "cannot be null"));
+        } catch (UncheckedIOException malformed) {
+            throw call.bad(parameter, "is not the JSON that docs/night.md describes");
+        }
+    }
+
+    private static ProcedureResult answer(RunningNight night, BatchSummary summary) {
+        return ProcedureResult.row(
+                NIGHT_COLUMNS, Json.write(summary), night.progress().notes());
+    }
+}

@@ -1,0 +1,280 @@
+package hypercube.gateway.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.schedule.BatchTerms;
+import hypercube.core.schedule.QueryDemand;
+import hypercube.core.schedule.QueryLease;
+import hypercube.gateway.BackgroundThreads;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.Json;
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.access.User;
+import hypercube.gateway.heartbeat.ExecutorCpuCounter;
+import hypercube.gateway.night.BatchContext;
+import hypercube.gateway.night.BatchEngine;
+import hypercube.gateway.night.CpuUse;
+import hypercube.gateway.night.NightSubmission;
+import hypercube.gateway.night.PendingQuery;
+import hypercube.gateway.quarantine.Quarantine;
+import hypercube.gateway.quarantine.QueryFingerprint;
+import hypercube.gateway.query.QueryLifecycle;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.query.TrackedQuery;
+import hypercube.spark.Hypercube;
+import hypercube.spark.foreign.ForeignTables;
+import hypercube.spark.foreign.PinLog;
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.catalog.VersionScope;
+import java.io.Closeable;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.classic.SparkSession;
+
+/** Does a night's work by the procedures that its user could call, and so with their guards, limits and audit. */
+final class SessionBatchEngine implements BatchEngine {
+    /** The {@code check} procedure ends most endless checks much sooner, but cannot stop a thread wherever it may be. */
+    private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
+
+    private final ServerContext server;
+    private final SparkSession session;
+    private final NightSubmission night;
+    private final Map<String, String> chosenSettings;
+    private double cpuSeconds;
+
+    SessionBatchEngine(ServerContext server, SparkSession session, NightSubmission night) {
+        this.server = server;
+        this.session = session;
+        this.night = night;
+        this.chosenSettings = Optional.ofNullable(night.options().settings())
+                .orElse(night.session().settings());
+    }
+
+    @Override
+    public String gateway() {
+        return GatewaySetting.PORT
+                .find(server.conf())
+                .map(port -> GatewaySetting.HOST.text(server.conf()) + ":" + port)
+                .orElse(GatewaySetting.NAME.text(server.conf()));
+    }
+
+    @Override
+    public BatchContext pin(String name, Optional<Long> asked) {
+        if (asked.map(version -> version == BatchContext.NO_VERSION)
+                .orElseGet(() -> VersionCatalog.of(session).store().latest().isEmpty())) {
+            return contextOf(
+                    BatchContext.NO_VERSION,
+                    "none",
+                    session.sessionState().conf().sessionLocalTimeZone());
+        }
+        var arguments = new HashMap<String, Object>(Map.of("name", name));
+        asked.ifPresent(version -> arguments.put("version", version));
+        long version = call("pin", arguments).getAs("version");
+        Row context = call("read_context", Map.of("version", version));
+        return contextOf(version, context.getAs("load"), context.getAs("time_zone"));
+    }
+
+    private BatchContext contextOf(long version, String load, String timeZone) {
+        return new BatchContext(
+                version,
+                load,
+                timeZone,
+                chosenSettings,
+                isOff("spark.hypercube.enabled"),
+                !isOff("spark.hypercube.reduce"));
+    }
+
+    @Override
+    public void unpin(String name) {
+        call("unpin", Map.of("name", name));
+    }
+
+    @Override
+    public Closeable pinTables(PinLog log) {
+        return ForeignTables.pin(session, log);
+    }
+
+    @Override
+    public boolean hasLostVersion() {
+        try {
+            VersionCatalog.numberIn(session.conf().get(VersionCatalog.VERSION, ""))
+                    .ifPresent(version -> call("read_context", Map.of("version", version)));
+            return false;
+        } catch (CodedException failure) {
+            return failure.code() == ErrorCode.UNKNOWN_VERSION;
+        }
+    }
+
+    @Override
+    public void setDeadline(Instant deadline) {
+        session.conf().set(SessionSettingsGuard.DEADLINE, deadline.toEpochMilli());
+    }
+
+    @Override
+    public PendingQuery check(PendingQuery query) {
+        return BackgroundThreads.supply(() -> {
+                    Row answer = callWith(query, "check", Map.of("expect", true), NightGrant.NONE);
+                    return query.checked(
+                            Optional.ofNullable(answer.getAs("plan_digest")), answer.<Double>getAs("weight"));
+                })
+                .completeOnTimeout(query, LONGEST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    @Override
+    public void lookAhead() {
+        QueryLifecycle.onlyPlanning(session.sparkContext(), () -> Hypercube.lookAhead(session));
+    }
+
+    @Override
+    public void startLayout() {
+        if (server.enoughWorkers() && server.workers().settled()) {
+            QueryLifecycle.onlyPlanning(session.sparkContext(), () -> Hypercube.startLayout(session));
+        }
+    }
+
+    @Override
+    public void expectMore(boolean more) {
+        Hypercube.expectMore(session, more);
+    }
+
+    @Override
+    public List<QueryLease> submit(List<PendingQuery> queries, BatchTerms terms) {
+        User user = server.caller(session);
+        return server.scheduler()
+                .submitAll(queries.stream()
+                        .map(query -> new QueryDemand(
+                                query.name(),
+                                QueryLifecycle.limitsOf(user, 0),
+                                user.mayDoAnything() ? query.analyst() : user.name(),
+                                Optional.of(terms),
+                                query.shape(),
+                                query.weight()))
+                        .toList());
+    }
+
+    @Override
+    public OptionalDouble fractionDone(BatchTerms terms) {
+        return server.scheduler().fractionDone(terms.id()).join();
+    }
+
+    @Override
+    public Answer run(PendingQuery query, String id, Optional<QueryLease> turn, Optional<Target> target) {
+        var arguments = new HashMap<String, Object>(Map.of("id", id));
+        target.ifPresent(folder -> arguments.put("out", folder.url()));
+        Row answer = callWith(
+                query,
+                "run",
+                arguments,
+                new NightGrant(turn, target.map(Target::rename).orElse(GatewayFiles::rename)));
+        return new Answer(Json.read(answer.getAs("report"), ObjectNode.class), answer.getAs("parquet"));
+    }
+
+    @Override
+    public void copyResult(String originalUrl, Target target, ObjectNode report) {
+        var arguments = Map.<String, Object>of(
+                "original",
+                originalUrl,
+                "parts",
+                report.path("parts").asInt(),
+                "out",
+                target.url(),
+                "report",
+                Json.write(report));
+        call("copy_result", arguments, new NightGrant(Optional.empty(), target.rename()));
+    }
+
+    @Override
+    public JsonNode reportOf(String id) {
+        return server.queries()
+                .find(night.user(), id)
+                .<JsonNode>map(query -> Json.tree(query.fields(query.state())))
+                .orElse(MissingNode.getInstance());
+    }
+
+    @Override
+    public void stop(String id, CodedFailure why) {
+        server.queries()
+                .find(night.user(), id)
+                .filter(TrackedQuery::live)
+                .ifPresent(query -> query.stop(why.code(), why.message()));
+    }
+
+    @Override
+    public void withoutSuspects(Runnable work) {
+        Optional<Quarantine.Night> held = server.quarantine().map(Quarantine::night);
+        try {
+            work.run();
+        } finally {
+            held.ifPresent(Quarantine.Night::close);
+        }
+    }
+
+    @Override
+    public synchronized CpuUse takeCpuUse() {
+        double before = cpuSeconds;
+        cpuSeconds = ExecutorCpuCounter.seconds(isLocal());
+        return new CpuUse(cpuSeconds - before, server.workers().cores());
+    }
+
+    @Override
+    public boolean isLocal() {
+        return session.sparkContext().isLocal();
+    }
+
+    private boolean isOff(String setting) {
+        return "false".equalsIgnoreCase(session.conf().get(setting, "true"));
+    }
+
+    /** Does for a night's query what the server does for a request, before it is parsed. */
+    private Row callWith(PendingQuery query, String procedure, Map<String, ?> more, NightGrant grant) {
+        var arguments = new HashMap<String, Object>(more);
+        arguments.putAll(Map.of("sql", query.sql(), "analyst", query.analyst()));
+        var fingerprint = QueryFingerprint.ofText(night.user(), query.sql(), procedure.equals("run"));
+        Optional<Quarantine.Permit> permit =
+                server.quarantine().map(Failable.asFunction(quarantine -> quarantine.enter(fingerprint.hash())));
+        boolean hasRun = false;
+        try {
+            server.planning().await(server.caller(session));
+            Row answer = call(procedure, arguments, grant);
+            hasRun = fingerprint.executes();
+            return answer;
+        } finally {
+            if (permit.isPresent()) {
+                permit.get().end(hasRun);
+            }
+            server.planning().leave(Thread.currentThread());
+        }
+    }
+
+    private Row call(String procedure, Map<String, ?> arguments) {
+        return call(procedure, arguments, NightGrant.NONE);
+    }
+
+    private Row call(String procedure, Map<String, ?> arguments, NightGrant grant) {
+        VersionScope scope = VersionScope.open(session.sparkContext());
+        try (scope) {
+            return night.token()
+                    .serving(() -> DirectCalls.call(session, procedure, arguments, grant))
+                    .orElseThrow()
+                    .get(0);
+        } catch (RuntimeException failure) {
+            throw session.sparkContext().isStopped()
+                    ? CodedFailure.ofStoppingGateway(failure).exception(failure)
+                    : failure;
+        }
+    }
+}

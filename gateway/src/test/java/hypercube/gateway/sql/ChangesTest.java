@@ -1,0 +1,291 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.client.SessionFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The statements that publish a version, as an operator sends them. */
+@Tag("slow")
+class ChangesTest {
+    private static final AtomicLong TURNS = new AtomicLong();
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession engine;
+
+    private SparkSession session;
+    private long first;
+
+    @BeforeAll
+    static void start() {
+        System.setProperty("spark.master", "local[2]");
+        engine = SessionFactory.embedded(home);
+        System.clearProperty("spark.master");
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.stop();
+    }
+
+    /** Three days of four rows, each in a version and a file of its own. */
+    @BeforeEach
+    void loadThreeDays() {
+        session = engine.newSession();
+        first = version("CREATE OR REPLACE TABLE t AS SELECT id, 0 AS day, 'old' AS note FROM range(0, 4, 1, 1)");
+        rows("INSERT INTO t SELECT id, 1, 'old' FROM range(4, 8, 1, 1)");
+        rows("INSERT INTO t SELECT id, 2, 'old' FROM range(8, 12, 1, 1)");
+    }
+
+    @Test
+    void droppingADayTouchesOnlyItsFiles() {
+        assertEquals("[%d,false,t,12,8,1,0]".formatted(first + 3), rows("DELETE FROM t WHERE day < 1"));
+        assertEquals("[%d,false,t,8,7,1,1]".formatted(first + 4), rows("DELETE FROM t WHERE id % 100 = 5"));
+        assertEquals("[%d,false,t,7,7,0,0]".formatted(first + 5), rows("DELETE FROM t WHERE note = 'none' OR NULL"));
+        assertEquals("[1,3] [2,4]", rowsByVersion());
+        assertEquals(
+                "[0] [1] [2] [3] [5]",
+                rows("SELECT id FROM t VERSION AS OF %d EXCEPT ALL SELECT id FROM t".formatted(first + 2)));
+        rows("DELETE FROM t WHERE id IS NULL OR 1 = 1");
+        assertEquals("", rows("FROM t"));
+    }
+
+    @Test
+    void aRewrittenRowKeepsItsVersion() {
+        rows("UPDATE t SET note = 'odd' WHERE id % 2 = 1");
+        rows("UPDATE t SET note = 'top' WHERE id IN (SELECT max(id) FROM t GROUP BY day)");
+        rows("DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.id = t.id - 1)");
+        rows("""
+                MERGE INTO t USING (SELECT * FROM VALUES (2, 'merged'), (6, NULL), (20, 'new') AS v(id, note)) s ON t.id = s.id
+                WHEN MATCHED AND s.note IS NULL THEN DELETE
+                WHEN MATCHED THEN UPDATE SET note = s.note
+                WHEN NOT MATCHED THEN INSERT (id, day, note) VALUES (s.id, 3, s.note)""");
+        assertEquals("[0,3] [1,3] [2,4] [6,1]", rowsByVersion());
+        assertEquals(
+                "[merged,2] [new,20] [odd,15] [old,22] [top,21]", rows("SELECT note, sum(id) FROM t GROUP BY note"));
+        rows(
+                "MERGE INTO t USING (SELECT * FROM VALUES (1), (30) AS v(id)) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)");
+        rows(
+                "MERGE INTO t USING (SELECT * FROM VALUES (1), (30) AS v(id)) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE");
+        assertEquals("[0,1] [7,1]", rowsByVersion());
+    }
+
+    /** The function chooses other rows each time that the subquery is computed. */
+    @Test
+    void aSubqueryThatChoosesItsRowsChoosesOnce() {
+        session.udf()
+                .register(
+                        "turn",
+                        (UDF1<Long, Long>) id -> (id + TURNS.getAndIncrement() / 12 * 4) % 12,
+                        DataTypes.LongType);
+        session.conf().set("spark.sql.exchange.reuse", false);
+        String chosen = "SELECT id FROM (SELECT id, turn(id) AS place FROM range(0, 12, 1, 1)) ORDER BY place LIMIT 2";
+        rows("UPDATE t SET note = 'chosen' WHERE id IN (%s)".formatted(chosen));
+        assertEquals("[12,2]", rows("SELECT count(DISTINCT id), count_if(note = 'chosen') FROM t"));
+        rows(
+                "MERGE INTO t USING (%s) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET day = 9 WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)"
+                        .formatted(chosen));
+        assertEquals("[12,2]", rows("SELECT count(*), count_if(day = 9) FROM t"));
+        rows("DELETE FROM t WHERE EXISTS (SELECT 1 FROM (%s) c WHERE c.id = t.id)".formatted(chosen));
+        assertEquals("[10]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void aCorrelatedSubqueryMayNotChoose() {
+        for (String choice : new String[] {
+            "SELECT id FROM t u WHERE u.day = t.day LIMIT 1", "SELECT any_value(id) FROM t u WHERE u.day = t.day"
+        }) {
+            var refusal = assertThrows(Exception.class, () -> rows("DELETE FROM t WHERE id = (%s)".formatted(choice)));
+            assertTrue(refusal.getMessage().contains("correlated subquery"), refusal.getMessage());
+        }
+        rows("UPDATE t SET note = 'x' WHERE EXISTS (SELECT 1 FROM t u WHERE u.id = t.id + 9)");
+        assertEquals("[12,3]", rows("SELECT count(*), count_if(note = 'x') FROM t"));
+        rows("DELETE FROM t WHERE id = (SELECT max(id) FROM t u WHERE u.note = t.note AND u.note = 'x')");
+        rows("DELETE FROM t WHERE id IN"
+                + " (SELECT id FROM t u WHERE EXISTS (SELECT 1 FROM range(7, 12) r WHERE r.id = u.id) LIMIT 2)");
+        assertEquals("[9,2]", rows("SELECT count(*), count_if(note = 'x') FROM t"));
+    }
+
+    @Test
+    void sparksWrongAnswersAreMendedInStatementsToo() {
+        String list = "(SELECT nullif(id, 0) FROM range(3))";
+        rows("UPDATE t SET day = (SELECT u.id FROM range(99) u WHERE u.id = t.id * 2 ORDER BY u.id LIMIT 1)");
+        assertEquals("[12]", rows("SELECT count_if(day = id * 2) FROM t"));
+        rows("UPDATE t SET note = string(id IN %s)".formatted(list));
+        assertEquals("[2,2]", rows("SELECT count(note), count_if(note = 'true') FROM t"));
+        rows("DELETE FROM t WHERE id NOT IN " + list);
+        rows("DELETE FROM t WHERE id > 3 AND (id IN %s) IS NULL".formatted(list));
+        rows("MERGE INTO t USING (SELECT count(*) AS n FROM range(0) GROUP BY ROLLUP (id)) s ON t.id = s.n"
+                + " WHEN MATCHED THEN DELETE");
+        assertEquals("[3,1,3]", rows("SELECT count(*), min(id), max(id) FROM t"));
+    }
+
+    @Test
+    void aStatementMayAskWhetherACorrelatedInIsNull() {
+        rows("CREATE OR REPLACE TABLE listed AS SELECT nullif(id, 5) AS account, id AS since FROM range(8)");
+        rows("DELETE FROM t WHERE coalesce(id + 1 IN (SELECT account FROM listed l WHERE l.since > t.id), true)");
+        assertEquals("[5,7]", rows("SELECT count(*), min(id) FROM t"));
+    }
+
+    @Test
+    void aTableMayHaveTheHiddenColumnsNames() {
+        long made = version("CREATE OR REPLACE TABLE own AS SELECT id AS _version, 'f' AS _file FROM range(3)");
+        rows("UPDATE own SET _file = 'g' WHERE _version IN (SELECT 1)");
+        assertEquals("[0,f,0] [1,g,0] [2,f,0]", rows("SELECT *, __version - %d FROM own".formatted(made)));
+    }
+
+    @Test
+    void aKeyAndAConditionHoldAsForALoad() {
+        String call = "CALL change('UPDATE t SET id = id + 100', key => 'once', if_version => %d)".formatted(first + 2);
+        assertEquals("[%d,false,t,12,12,3,3]".formatted(first + 3), rows(call).replaceFirst("\\d+]", "3]"));
+        assertEquals("[%d,true,null,null,null,null,null]".formatted(first + 3), rows(call));
+        assertRefused(
+                ErrorCode.VERSION_CONFLICT, "The latest version is " + (first + 3), call.replace("once", "twice"));
+        assertEquals("[100]", rows("SELECT min(id) FROM t"));
+    }
+
+    @Test
+    void aRollbackOutlivesTheVersionThatItRestores() {
+        rows("DROP TABLE t");
+        assertRefused(ErrorCode.BAD_SQL, "TABLE_OR_VIEW_NOT_FOUND", "FROM t");
+        rows("CALL rollback(%d)".formatted(first + 1));
+        assertEquals("[0,4] [1,4]", rowsByVersion());
+        rows("CALL rollback(%d, 't')".formatted(first + 2));
+        assertEquals("[0,4] [1,4] [2,4]", rowsByVersion());
+    }
+
+    @Test
+    void badInputChangesNothing() {
+        rows("CREATE OR REPLACE VIEW v AS FROM t");
+        rows("CREATE TEMPORARY VIEW passing AS FROM t");
+        assertRefused(ErrorCode.BAD_SQL, "UNRESOLVED_COLUMN", "DELETE FROM t WHERE nosuch = 1");
+        assertRefused(ErrorCode.BAD_SQL, "DIVIDE_BY_ZERO", "UPDATE t SET id = 1 DIV (id - 9)");
+        assertRefused(
+                ErrorCode.BAD_SQL, "DIVIDE_BY_ZERO", "CREATE OR REPLACE TABLE t AS SELECT 1 / (id - 9) AS x FROM t");
+        assertRefused(
+                ErrorCode.BAD_SQL,
+                "MERGE_CARDINALITY",
+                "MERGE INTO t USING (SELECT * FROM VALUES (1), (1) AS v(id)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET day = 9");
+        assertRefused(ErrorCode.BAD_SQL, "DETERMINISTIC", "DELETE FROM t WHERE rand() < 0.5");
+        assertRefused(ErrorCode.BAD_SQL, "TABLE_OR_VIEW_NOT_FOUND", "DROP TABLE nosuch");
+        assertRefused(ErrorCode.BAD_SQL, "TABLE_OR_VIEW_NOT_FOUND", "DELETE FROM nosuch");
+        assertRefused(ErrorCode.BAD_SQL, "ALREADY_EXISTS", "CREATE TABLE t (x INT)");
+        assertRefused(ErrorCode.BAD_SQL, "is a view", "DELETE FROM v");
+        assertRefused(ErrorCode.BAD_SQL, "is a table", "DROP VIEW t");
+        assertRefused(ErrorCode.BAD_SQL, "reads itself", "CREATE OR REPLACE VIEW v AS FROM v");
+        assertRefused(ErrorCode.BAD_SQL, "`passing`", "CREATE VIEW w AS FROM passing");
+        assertRefused(ErrorCode.BAD_SQL, "no partitions", "CREATE TABLE p (x INT, y INT) PARTITIONED BY (x)");
+        assertRefused(ErrorCode.BAD_SQL, "no schema", "CREATE TABLE typo.p (x INT)");
+        assertRefused(ErrorCode.BAD_SQL, "needs one query", "CALL explain('DELETE FROM t')");
+        assertRefused(ErrorCode.BAD_SQL, "needs one statement", "CALL change('SELECT 1')");
+        assertRefused(ErrorCode.FORBIDDEN, "by itself", "BEGIN DELETE FROM t; END");
+        assertRefused(ErrorCode.UNKNOWN_VERSION, "no version", "CALL rollback(9999)");
+        assertRefused(ErrorCode.UNKNOWN_VERSION, "no version", "FROM t VERSION AS OF 9999");
+        rows("SET spark.hypercube.version = " + first);
+        assertRefused(ErrorCode.BAD_OPTION, "only the latest", "DELETE FROM t");
+        assertEquals(first + 3, version("CALL pin(hours => 1)"));
+        rows("CALL unpin()");
+    }
+
+    @Test
+    void aViewLastsAndIsFixedWithItsVersion() throws Exception {
+        long made = version(
+                "CREATE OR REPLACE VIEW late (n) AS WITH l AS (SELECT * FROM t WHERE day = 2) SELECT id FROM l -- the end");
+        rows("CREATE OR REPLACE VIEW pairs AS SELECT a.n FROM late a JOIN late b ON a.n = b.n + 1");
+        rows("CREATE OR REPLACE VIEW late AS SELECT id AS n FROM t WHERE day = 0");
+        session = engine.newSession();
+        rows("CREATE TEMPORARY VIEW t AS SELECT 1 AS id, 0 AS day");
+        assertEquals(
+                "[2] [3]",
+                rows("SELECT a.n FROM pairs a JOIN pairs b ON a.n = b.n WHERE a.n IN (SELECT n + 1 FROM pairs)"));
+        assertEquals("[public,pairs,false]", rows("SHOW VIEWS LIKE 'pa*'"));
+        rows("CREATE VIEW pairs_again AS FROM pairs");
+        rows("DROP VIEW late");
+        assertRefused(ErrorCode.BAD_SQL, "The view pairs cannot be read", "FROM pairs");
+        assertEquals(2, session.catalog().listTables("public", "pairs*").count());
+        rows("SET spark.hypercube.version = " + (made + 1));
+        assertEquals("[10] [11] [9]", rows("FROM pairs"));
+    }
+
+    @Test
+    void anAppendMayBringColumnsAndWiderTypes() throws IOException {
+        rows("CREATE OR REPLACE TABLE e AS SELECT 7 AS n, CAST(1.25 AS DECIMAL(5, 2)) AS d, CAST(0.5 AS FLOAT) AS f");
+        String wider = home.resolve("wider").toString();
+        session.sql("SELECT 5000000000 AS n, CAST(42949674.210 AS DECIMAL(20, 3)) AS d, 0.25D AS f, 'x' AS s")
+                .write()
+                .parquet(wider);
+        String load = "CALL load(map('e', array('%s')), append => true, evolve => %s)";
+        assertRefused(ErrorCode.SCHEMA_MISMATCH, "is BIGINT, not INT", load.formatted(wider, false));
+        rows(load.formatted(wider, true));
+        rows(load.formatted(Files.writeString(home.resolve("e.csv"), "day,n,d,f,s\n2026-03-01,1,2,3,y\n"), true));
+        rows("DELETE FROM e WHERE n = 5000000000 AND day IS NULL");
+        assertEquals(
+                "[1,2.000,3.0,y,2026-03-01] [7,1.250,0.5,null,null]",
+                rows("SELECT * FROM e WHERE n < 4294967296 AND d < 42949672.96"));
+        assertEquals("[date]", rows("SELECT typeof(max(day)) FROM e"));
+        assertRefused(ErrorCode.SCHEMA_MISMATCH, "lacks the column day", load.formatted(wider, true));
+    }
+
+    @Test
+    void parametersAreNeverReadAsSql() {
+        session.conf().set("spark.hypercube.param.note", "it's '; -- \\ ${x} :day");
+        session.conf().set("spark.hypercube.param.day", "2");
+        rows("UPDATE t SET note = :note WHERE day = :day");
+        assertEquals(
+                "[it's '; -- \\ ${x} :day,4]",
+                rows("CALL show('SELECT note, count(*) FROM t WHERE note = :note GROUP BY 1')"));
+        SessionFactory.call(session, "DELETE FROM t WHERE id < :n", Map.of("n", 11));
+        assertEquals("[11]", rows("SELECT id FROM t"));
+    }
+
+    @Test
+    void toolsCanBrowse() throws Exception {
+        assertEquals("[public]", rows("SHOW SCHEMAS"));
+        assertEquals("public", session.catalog().currentDatabase());
+        assertEquals("public", session.catalog().listDatabases().first().name());
+        assertEquals(3, session.catalog().listColumns("public.t").count());
+        assertEquals("[12,12]", rows("SELECT (SELECT count(*) FROM hypercube.t), count(*) FROM hypercube.public.t"));
+    }
+
+    private String rowsByVersion() {
+        return rows("SELECT _version - %d, count(*) FROM t GROUP BY 1".formatted(first));
+    }
+
+    private long version(String sql) {
+        return session.sql(sql).first().getLong(0);
+    }
+
+    private String rows(String sql) {
+        return session.sql(sql).collectAsList().stream()
+                .map(Row::toString)
+                .sorted()
+                .collect(Collectors.joining(" "));
+    }
+
+    private void assertRefused(ErrorCode code, String words, String sql) {
+        CodedFailure failure = CodedFailure.of(assertThrows(Exception.class, () -> rows(sql), sql));
+        assertEquals(code, failure.code(), failure.message());
+        assertTrue(failure.message().contains(words), failure.message());
+    }
+}

@@ -1,0 +1,261 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Json;
+import hypercube.gateway.access.RequestToken;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.night.BatchContext;
+import hypercube.gateway.night.BatchEngine;
+import hypercube.gateway.night.BatchOptions;
+import hypercube.gateway.night.NightRegistry;
+import hypercube.gateway.night.NightSubmission;
+import hypercube.gateway.night.RunningNight;
+import hypercube.gateway.query.ServerContext;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.apache.spark.sql.classic.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nights by SQL alone, in a driver that has no server. */
+@Tag("slow")
+@Timeout(600)
+class NightProceduresTest {
+    private static final String ENDLESS = "SELECT sum(hash(id, %d)) AS n FROM range(0, 1e15, 1, 1)";
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession driver;
+
+    @TempDir
+    Path out;
+
+    private final SparkSession session = driver.newSession();
+
+    @BeforeAll
+    static void start() throws IOException {
+        driver = (SparkSession) SessionFactory.embedded(home);
+        Path rows = Files.writeString(home.resolve("t.csv"), "x\n1\n");
+        SessionFactory.call(driver, "CALL load(map('t', array(:rows)))", Map.of("rows", rows.toString()));
+    }
+
+    @AfterAll
+    static void stop() {
+        driver.stop();
+    }
+
+    @Test
+    void aNightSeesWhatItsSessionHoldsAndLeavesThatAsItWas() {
+        session.sql("CREATE TEMP VIEW three AS FROM range(3)");
+        session.sql("DECLARE least = 1");
+        var settings = session.conf().getAll();
+        JsonNode log = night(Map.of("q", "SELECT id FROM three WHERE id >= least"), "");
+        assertEquals(2, log.at("/queries/0/result_rows").asInt(), log::toString);
+        assertEquals(settings, session.conf().getAll());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../above", "/root", "a//b", "a/.", "", ".owner/epoch-9-x"})
+    void aNameThatIsNoPlainPathFailsAlone(String name) {
+        JsonNode log = night(Map.of(name, "FROM t", "good", "FROM t"), "");
+        assertEquals("BAD_OPTION", log.at("/queries/0/error/code").asText(), log::toString);
+        assertEquals(1, log.get("complete").asInt());
+    }
+
+    @Test
+    void aQueryThatAsksForAMissingVersionFailsAlone() {
+        JsonNode log = night(Map.of("bad", "FROM t VERSION AS OF 99", "good", "FROM t"), "");
+        assertEquals("UNKNOWN_VERSION", log.at("/queries/0/error/code").asText(), log::toString);
+        assertEquals(1, log.get("complete").asInt(), log::toString);
+    }
+
+    @Test
+    void aQueryBesideARefusedLinkOfItsNameKeepsItsResult() {
+        String unreadable =
+                Json.write(Map.of("unreadable", Map.of("lib/", new CodedFailure(ErrorCode.FORBIDDEN, "A link."))));
+        JsonNode log = night(Map.of("lib", "FROM t"), ", options => '" + unreadable + "'");
+        assertEquals("complete", log.at("/queries/0/status").asText());
+        assertEquals("FORBIDDEN", log.at("/queries/1/error/code").asText());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[", "null", "{\"parallel\": 0}", "{\"deadline\": \"dawn\"}", "{\"typo\": 1}"})
+    void badOptionsChangeNothing(String options) {
+        var refusal = assertThrows(
+                CodedException.class, () -> night(Map.of("q", "FROM t"), ", options => '" + options + "'"));
+        assertEquals(ErrorCode.BAD_OPTION, refusal.code());
+        assertEquals(0, out.toFile().list().length);
+    }
+
+    @Test
+    void theGaugesCountWhatRunsAndWhatWaitsUntilTheNightIsCancelled() throws InterruptedException {
+        night(
+                Map.of("a", ENDLESS.formatted(1), "b", ENDLESS.formatted(2), "c", ENDLESS.formatted(3)),
+                ", true, '{\"parallel\": 1}'");
+        var busy = Map.of("nights", 1L, "night_queries_running", 1L, "night_queries_waiting", 2L);
+        while (!GatewayNights.gauges().entrySet().containsAll(busy.entrySet())) {
+            Thread.sleep(10);
+        }
+        assertEquals(List.of(), SessionFactory.callProcedure(session, "nights", Map.of("id", "of no follower")));
+        SessionFactory.callProcedure(session, "cancel_night", Map.of("out", out.toString()));
+        assertEquals(Set.of(0L), Set.copyOf(GatewayNights.gauges().values()));
+        var scheduler = ServerContext.current().scheduler();
+        assertEquals(0, scheduler.whenSettled(scheduler::status).join().runningQueries());
+    }
+
+    @Test
+    void aNightThatIsStillRunningRenewsItsPin() throws Exception {
+        var night = detached(Map.of("endless", ENDLESS.formatted(0)));
+        Set<File> others = pins();
+        RunningNight running = new NightRegistry(Duration.ZERO).submit(night, () -> engineOf(night), 1);
+        try {
+            running.detach();
+            // Deleting the lease stands for the day after which it lapses.
+            while (Sets.difference(pins(), others).stream().noneMatch(File::delete)) {
+                Thread.sleep(10);
+            }
+            while (others.containsAll(pins())) {
+                Thread.sleep(10);
+            }
+        } finally {
+            running.cancel(new CodedFailure(ErrorCode.CANCELLED, "The test is over."));
+        }
+    }
+
+    /** Two registries stand for a deposed gateway and its successor. */
+    @Test
+    void theWaitForATakeoverEndsWhenAnotherGatewayEndsTheNight(@TempDir Path kept) throws Exception {
+        var night = detached(Map.of("endless", ENDLESS.formatted(4)));
+        var deposed = new NightRegistry(Duration.ofDays(1));
+        var successor = new NightRegistry(Duration.ofDays(1));
+        List.of(deposed, successor).forEach(registry -> registry.keepIn(new org.apache.hadoop.fs.Path(kept.toUri())));
+        RunningNight running = deposed.submit(night, () -> engineOf(night), 1);
+        var found = new FutureTask<>(() -> successor.find(night.place()));
+        try {
+            running.detach();
+            var client = new Thread(found);
+            client.start();
+            while (client.getState() != Thread.State.TIMED_WAITING) {
+                assertFalse(found.isDone(), "It did not wait for a takeover");
+                Thread.sleep(1);
+            }
+        } finally {
+            running.cancel(new CodedFailure(ErrorCode.CANCELLED, "Its client has gone."));
+        }
+        assertEquals(Optional.empty(), found.get());
+    }
+
+    @Test
+    void aRunAndACopyArePublishedOnlyByTheNightsOwnRename() {
+        var fenced = new NightGrant(Optional.empty(), (draft, target) -> {
+            throw new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, "Deposed.");
+        });
+        String original = out.resolve("original").toString();
+        String late = out.resolve("late").toString();
+        SessionFactory.callProcedure(session, "run", Map.of("sql", "FROM t", "out", original));
+        Map.<String, Map<String, ?>>of(
+                        "run", Map.of("sql", "FROM t", "out", late),
+                        "copy_result", Map.of("original", original, "parts", 0, "out", late, "report", "{}"))
+                .forEach((procedure, arguments) -> assertEquals(
+                        "Deposed.",
+                        assertThrows(
+                                        CodedException.class,
+                                        () -> DirectCalls.call(session, procedure, arguments, fenced))
+                                .reason()));
+        assertFalse(Files.exists(out.resolve("late")));
+    }
+
+    /** As in two drivers. The first is held between its pin and its first log, while a load and the whole second night pass. */
+    @Test
+    void nightsThatBeginTogetherReadOneVersion() throws Exception {
+        var first = detached(Map.of("ann", "FROM t"));
+        var second = detached(Map.of("bob", "FROM t"));
+        BatchEngine engine = engineOf(first);
+        var pinned = new ArrayList<Long>();
+        BatchEngine overtaken = Reflection.newProxy(BatchEngine.class, (proxy, method, arguments) -> {
+            Object result = method.invoke(engine, arguments);
+            if (result instanceof BatchContext context && pinned.add(context.version()) && pinned.size() == 1) {
+                SessionFactory.call(
+                        session,
+                        "CALL load(map('between', array(:rows)))",
+                        Map.of("rows", home.resolve("t.csv").toString()));
+                new NightRegistry(Duration.ofDays(1))
+                        .submit(second, () -> engineOf(second), 1)
+                        .attend("");
+            }
+            return result;
+        });
+
+        long version = new NightRegistry(Duration.ofDays(1))
+                .submit(first, () -> overtaken, 1)
+                .attend("")
+                .version();
+        assertEquals(List.of(version - 1, version), pinned);
+        for (String name : List.of("ann", "bob")) {
+            assertEquals(
+                    version,
+                    Json.read(Files.readString(out.resolve(name + "/_report.json")), JsonNode.class)
+                            .get("version")
+                            .asLong());
+        }
+    }
+
+    private NightSubmission detached(Map<String, String> queries) {
+        String url = out.toUri().toString();
+        return new NightSubmission(
+                "ada",
+                RequestToken.of(""),
+                url,
+                url,
+                queries,
+                BatchOptions.usual(),
+                NightSessions.describe(session),
+                true);
+    }
+
+    private BatchEngine engineOf(NightSubmission night) {
+        return new SessionBatchEngine(ServerContext.current(), NightSessions.copyOf(session, night), night);
+    }
+
+    private static Set<File> pins() {
+        String term = ".%d.".formatted(Duration.ofDays(1).toSeconds());
+        File[] leases = home.resolve("store/leases")
+                .toFile()
+                .listFiles((parent, name) -> name.contains(term) && !name.startsWith("."));
+        return leases == null ? Set.of() : Set.of(leases);
+    }
+
+    private JsonNode night(Map<String, String> queries, String more) {
+        var arguments = Map.of("queries", Json.write(queries), "out", out.toString());
+        return Json.read(
+                SessionFactory.call(session, "CALL night(:queries, :out" + more + ")", arguments)
+                        .get(0)
+                        .getString(0),
+                JsonNode.class);
+    }
+}

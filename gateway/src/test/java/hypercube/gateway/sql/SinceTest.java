@@ -1,0 +1,170 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.spark.Hypercube;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is new since a version, and where that has no clear meaning. {@link SinceFuzzTest} has the joins. */
+@Tag("slow")
+class SinceTest {
+    @TempDir
+    static Path home;
+
+    private static SparkSession session;
+
+    /** Version 2 has the ring 1, 2, 3, and version 3 closes the ring 2, 4, 3. */
+    @BeforeAll
+    static void start() throws IOException {
+        System.setProperty("spark.master", "local[2]");
+        session = SessionFactory.embedded(home);
+        session.conf().set("spark.sql.planChangeValidation", true);
+        load("party", false, "id,_version\n1,70\n2,70\n3,70\n4,70\n");
+        load("pay", false, "src,dst,day\n1,2,1\n2,3,2\n3,1,3\n2,4,4\n4,3,5\n");
+        load("pay", true, "src,dst,day\n3,2,6\n");
+        load("timed", false, "src,dst,at\n1,2,2026-03-02 10:00:00\n2,3,2026-03-02 23:59:59\n");
+        load("timed", true, "src,dst,at\n3,1,2026-03-03 00:00:00\n");
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SINCE VERSION 2 SELECT array_join(accounts, '') FROM rings(TABLE(pay), 'src', 'dst', 2, 3, time => 'day') ORDER BY 1 | 23 243
+            SINCE VERSION 2 WITH p AS (FROM pay) SELECT length FROM rings(TABLE(p), 'src', 'dst', through => 4)  | 3
+            SINCE VERSION 2 SELECT array_join(accounts, '') FROM paths(TABLE(pay), 'src', 'dst', from => 4)      | 432
+            SINCE VERSION 2 SELECT a.day FROM pay a JOIN pay b ON b.src = a.dst ORDER BY -b.day, a.day           | 2 5 6 6
+            SINCE VERSION 3 SELECT count(*) FROM pay                                                             | 0
+            SINCE VERSION 0 SELECT count(*) FROM pay                                                             | 6
+            since version 1 SELECT count(*) FROM pay UNION ALL SELECT 9 ORDER BY 1                               | 6 9
+            SINCE VERSION 0 SELECT max(_version) FROM party                                                      | 70
+            SINCE VERSION 1 SELECT count(*) FROM party                                                           | 0
+            SINCE VERSION 2 SELECT _version FROM pay                                                             | 3
+            SINCE VERSION 2 SELECT day FROM pay WHERE day > (SELECT avg(day) FROM pay)                           | 6
+            SINCE VERSION 2 SELECT id FROM party LEFT SEMI JOIN pay ON id = src AND day > 1                      | ""
+            SINCE VERSION 2 SELECT id FROM party LEFT SEMI JOIN pay ON id = src AND day > 5                      | 3
+            SINCE VERSION 2 SELECT count(*) FROM pay GROUP BY ROLLUP(src)                                        | 1 1
+            SINCE VERSION 2 SELECT end FROM pay LATERAL VIEW explode(array(src, dst)) AS end ORDER BY end        | 2 3
+            SINCE VERSION 2 SELECT day FROM pay JOIN (SELECT id AS src FROM party) USING (src)                   | 6
+            SINCE VERSION 2 SELECT day FROM pay WHERE src NOT IN (SELECT dst FROM pay WHERE day = 2)             | ""
+            SINCE VERSION 2 SELECT b FROM (SELECT src, day FROM pay) PIVOT (sum(day) FOR src IN (2 a, 3 b))      | 6
+            SINCE VERSION 2 SELECT src FROM pay UNION SELECT dst FROM pay ORDER BY 1                             | 2 3
+            SELECT id FROM since(TABLE(SELECT src FROM pay GROUP BY src), 2) JOIN party ON id = src              | 3
+            WITH p AS (FROM pay) SELECT day FROM pay WHERE src IN (SELECT dst FROM since(TABLE(p), 2)) ORDER BY 1 | 2 4
+            SINCE VERSION 1 SELECT day FROM since(version => 2, query => TABLE(pay))                             | 6
+            """)
+    void answersOverTheNewTuples(String sql, String expected) {
+        assertEquals(expected, firstColumn(session.sql(sql)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            FROM party JOIN (SELECT src, count(*) n FROM pay GROUP BY src) ON id = src   | a group can have both old and new
+            FROM party JOIN (SELECT DISTINCT src FROM pay) ON id = src                   | DISTINCT
+            FROM party JOIN (FROM pay ORDER BY day LIMIT 2) ON id = src                  | LIMIT
+            SELECT lag(day) OVER (PARTITION BY src ORDER BY day) FROM pay                | window function
+            SELECT lag(day) OVER (ORDER BY day) FROM (SELECT DISTINCT day FROM pay)      | window function
+            FROM pay VERSION AS OF 2                                                     | as of another version
+            FROM party FULL JOIN pay ON id = src                                         | FULL OUTER JOIN
+            SELECT src FROM pay EXCEPT SELECT id FROM party                              | Except
+            SELECT * FROM party WHERE (SELECT count(*) FROM pay WHERE src = id) > 1               | what a subquery gives
+            SELECT * FROM party WHERE id = 1 OR id IN (SELECT src FROM pay)                       | what a subquery gives
+            SELECT src FROM pay GROUP BY src HAVING src IN (SELECT dst FROM pay)         | it tests groups
+            FROM party JOIN (SELECT * FROM pay WHERE rand() < 0.5) ON id = src                    | depend on chance
+            FROM range(3)                                                                | no table that has versions
+            WITH RECURSIVE r(n) AS (SELECT 1L UNION ALL SELECT dst FROM r, pay WHERE n = src AND day = 1) FROM r | recursive
+            DROP VIEW IF EXISTS v                                                        | needs one query
+            """)
+    void refusesWithTheReason(String sql, String reason) {
+        var failure = failureOf("SINCE VERSION 2 " + sql);
+        assertEquals(ErrorCode.BAD_SQL, failure.code());
+        assertTrue(failure.message().contains(reason), failure.message());
+    }
+
+    @Test
+    void refusesAVersionThatIsStillToCome() {
+        assertEquals(
+                ErrorCode.UNKNOWN_VERSION, failureOf("SINCE VERSION 6 FROM pay").code());
+        assertTrue(failureOf("FROM since(TABLE(pay), 1.5)").message().contains("a version's number"));
+    }
+
+    @Test
+    void hasABlockForEachTableThatGrewAndOneRound() {
+        var batch = session.newSession();
+        batch.conf().set("spark.hypercube.workers", 4);
+        batch.sql("SINCE VERSION 2 FROM pay a JOIN pay b ON b.src = a.dst JOIN party ON id = b.dst")
+                .collectAsList();
+        var report = Hypercube.latestReport(batch).orElseThrow();
+        assertEquals(2, report.blocks().size());
+        assertEquals(1, ((Number) report.fields().get("shuffle_rounds")).intValue());
+    }
+
+    @Test
+    void hopsInOrderOfTimeNeedOneBlockIfTheNewRowsAreTheLatest() {
+        var batch = session.newSession();
+        batch.conf().set("spark.hypercube.workers", 4);
+        var rings = batch.sql("SINCE VERSION 4 SELECT length FROM rings(TABLE(timed), 'src', 'dst', time => 'at')");
+        assertEquals("3", firstColumn(rings));
+        assertEquals(1, Hypercube.latestReport(batch).orElseThrow().blocks().size());
+    }
+
+    /** When it is built, pay has nothing new. That must not be settled before it runs. */
+    @Test
+    void aDataFrameIsNewAsOfTheVersionThatItRunsOn() {
+        var pinned = session.newSession();
+        pinned.conf().set("spark.hypercube.version", 2);
+        Dataset<Row> fresh = pinned.sql("SELECT day FROM since(TABLE(pay), :v)", Map.of("v", 2));
+        assertEquals(0, fresh.count());
+        pinned.conf().set("spark.hypercube.version", 3);
+        assertEquals(1, fresh.count());
+    }
+
+    @Test
+    void queriesSinceDifferentVersionsAreNotEqual() {
+        var digests = Stream.of("", "SINCE VERSION 1 ", "SINCE VERSION 2 ")
+                .map(since -> session.sql("CALL check(:sql)", Map.of("sql", since + "FROM pay"))
+                        .first()
+                        .getString(1));
+        assertEquals(3, digests.distinct().count());
+    }
+
+    private static CodedFailure failureOf(String sql) {
+        return CodedFailure.of(
+                assertThrows(Exception.class, () -> session.sql(sql).collectAsList()));
+    }
+
+    private static String firstColumn(Dataset<Row> query) {
+        return query.collectAsList().stream().map(row -> "" + row.get(0)).collect(Collectors.joining(" "));
+    }
+
+    private static void load(String table, boolean appends, String csv) throws IOException {
+        Path file = Files.writeString(Files.createTempFile(home, table, ".csv"), csv);
+        session.sql(
+                "CALL load(map(:table, array(:file)), :appends)",
+                Map.of("table", table, "file", file.toString(), "appends", appends));
+    }
+}

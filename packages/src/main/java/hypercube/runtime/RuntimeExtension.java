@@ -1,0 +1,20 @@
+package hypercube.runtime;
+
+import hypercube.gateway.sql.GuestDriver;
+import hypercube.spark.SupportedSpark;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import scala.runtime.BoxedUnit;
+
+/**
+ * All of hypercube for a site's own Spark: the joins, the fixes, the night and the reports. Name it last in
+ * {@code spark.sql.extensions}, so that it sees a statement before the parsers of table formats do.
+ */
+public final class RuntimeExtension implements SparkSessionExtensionsProvider {
+    @Override
+    public BoxedUnit apply(SparkSessionExtensions extensions) {
+        SupportedSpark.require();
+        GuestDriver.install(extensions);
+        return BoxedUnit.UNIT;
+    }
+}

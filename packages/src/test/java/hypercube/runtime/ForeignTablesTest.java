@@ -1,0 +1,276 @@
+package hypercube.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Json;
+import hypercube.spark.Hypercube;
+import hypercube.spark.foreign.ForeignTables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.classic.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A batch reads one state of each table that others keep, also when a new session resumes it. */
+@Tag("slow")
+class ForeignTablesTest {
+    private static final String PAYMENTS = "SELECT id, pmod(hash(id), 400) AS payer, pmod(hash(id, 1), 400) AS payee, "
+            + "CAST(id %% 977 / 7 AS DECIMAL(9, 2)) AS amount, nullif(concat('m', id %% 13), 'm0') AS memo, "
+            + "CAST(id %% 3 AS INT) AS region FROM range(%d, %d, 1, 1)";
+    private static final List<String> QUERIES = List.of(
+            "SELECT a.id, b.memo, c.amount FROM $ a JOIN $ b ON a.payee = b.payer "
+                    + "JOIN $ c ON b.payee = c.payer AND c.payee = a.payer WHERE a.region = 1 AND b.amount > 20",
+            "SELECT a.id FROM $ a WHERE a.region = 2 "
+                    + "AND NOT EXISTS (SELECT 1 FROM $ b WHERE b.payer = a.payee AND b.region = 0)",
+            "SELECT count(*), max(id) FROM $ WHERE region = 1");
+
+    @TempDir
+    static Path lake;
+
+    private final Map<String, String> pins = new ConcurrentHashMap<>();
+
+    private static SparkSession site;
+
+    @BeforeAll
+    static void start() {
+        site = SparkSession.builder()
+                .master("local[3]")
+                .config("spark.driver.host", "127.0.0.1")
+                .config("spark.ui.enabled", false)
+                .config("spark.sql.shuffle.partitions", 3)
+                .config("spark.databricks.delta.snapshotPartitions", 1)
+                .config("spark.sql.warehouse.dir", lake.resolve("warehouse").toString())
+                .config("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
+                .config("spark.sql.catalog.ice", "org.apache.iceberg.spark.SparkCatalog")
+                .config("spark.sql.catalog.ice.type", "hadoop")
+                .config("spark.sql.catalog.ice.cache-enabled", false)
+                .config("spark.sql.catalog.ice.warehouse", lake.resolve("ice").toString())
+                .config(
+                        "spark.sql.extensions",
+                        "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions,"
+                                + "io.delta.sql.DeltaSparkSessionExtension," + RuntimeExtension.class.getName())
+                .create();
+        site.conf().set("spark.hypercube.enabled", false);
+    }
+
+    @AfterAll
+    static void stop() {
+        site.stop();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "ice.db.positions | iceberg TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')",
+                "ice.db.vectors   | iceberg TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'format-version' = 3)",
+                "deltas           | delta TBLPROPERTIES ('delta.enableDeletionVectors' = true, 'delta.columnMapping.mode' = 'name')",
+                "files            | parquet"
+            })
+    void aBatchIsReducedOverOneStateOfItsTable(String table, String format) {
+        site.sql("CREATE TABLE %s USING %s PARTITIONED BY (region) AS %s"
+                .formatted(table, format, PAYMENTS.formatted(0, 4000)));
+        boolean canDelete = !format.equals("parquet");
+        if (canDelete) {
+            site.sql("DELETE FROM " + table + " WHERE id % 7 = 0");
+        }
+        List<String> queries =
+                QUERIES.stream().map(query -> query.replace("$", table)).toList();
+        List<List<String>> expected = answers(site, queries);
+
+        SparkSession night = batch(queries);
+        site.sql("INSERT INTO " + table + " " + PAYMENTS.formatted(4000, 5000));
+        if (canDelete) {
+            site.sql("DELETE FROM " + table + " WHERE id % 5 = 0");
+        }
+        assertNotEquals(expected.get(2), rows(site, queries.get(2)));
+        JsonNode report = report(night, queries.get(0));
+        assertTrue(report.at("/reduction/rows").asLong() > 0, report::toPrettyString);
+        assertEquals(expected, answers(night, queries));
+        assertEquals(expected, answers(batch(queries), queries));
+
+        SparkSession pairwise = batch(List.of());
+        pairwise.conf().set("spark.hypercube.enabled", false);
+        assertEquals(expected.get(1), rows(pairwise, queries.get(1)));
+    }
+
+    @Test
+    void icebergsColumnsAreThoseOfThePinAndNotThoseOfItsLastSnapshot() {
+        site.sql("CREATE TABLE ice.db.altered USING iceberg AS SELECT 1 AS a, 2 AS b");
+        Stream.of("RENAME COLUMN a TO c", "RENAME COLUMN b TO a", "ADD COLUMN d INT")
+                .forEach(change -> site.sql("ALTER TABLE ice.db.altered " + change));
+        String query = "SELECT a, c, d FROM ice.db.altered WHERE a = 2";
+        List<String> expected = rows(site, "SELECT a, c, d FROM ice.db.altered");
+        assertEquals(List.of("[2,1,null]"), expected);
+        assertEquals(expected, rows(batch(List.of()), query));
+
+        site.sql("ALTER TABLE ice.db.altered ADD COLUMN e INT");
+        site.sql("INSERT INTO ice.db.altered VALUES (2, 2, 2, 2)");
+        assertEquals(expected, rows(batch(List.of()), query));
+        assertFails("The column e of the Iceberg table ice.db.altered has been added", "SELECT * FROM ice.db.altered");
+    }
+
+    @Test
+    void aBranchHasThePresentColumnsAndATagItsOwn() {
+        site.sql("CREATE TABLE ice.db.forked USING iceberg AS SELECT 1 AS a, 2 AS b");
+        Stream.of("CREATE BRANCH side", "CREATE TAG one", "DROP COLUMN b", "ADD COLUMN b INT")
+                .forEach(change -> site.sql("ALTER TABLE ice.db.forked " + change));
+        List<String> queries = Stream.of(
+                        " VERSION AS OF 'side'",
+                        " VERSION AS OF 'main'",
+                        ".branch_side",
+                        " VERSION AS OF 'one'",
+                        ".tag_one")
+                .map(state -> "SELECT a, b FROM ice.db.forked" + state)
+                .toList();
+        assertEquals(answers(site, queries), answers(batch(List.of()), queries));
+    }
+
+    @Test
+    void tablesWhoseNamesDifferInCaseHaveTheirOwnPins() {
+        site.sql("CREATE TABLE ice.db.twin USING iceberg AS SELECT 1 AS a");
+        site.sql("CREATE TABLE ice.db.Twin USING iceberg AS SELECT 2 AS a");
+        SparkSession night = batch(List.of());
+        assertEquals(List.of("[2]"), rows(night, "SELECT a FROM ice.db.Twin"));
+        assertEquals(List.of("[1]"), rows(night, "SELECT a FROM ice.db.twin"));
+    }
+
+    @Test
+    void anOldViewsListingHidesNoFileFromOtherQueries() throws IOException {
+        Path folder = Files.createDirectory(lake.resolve("growing"));
+        SparkSession night = batch(List.of());
+        writeIds(3, folder.resolve("a.parquet"));
+        night.read().parquet(folder.toString()).createOrReplaceTempView("yesterday");
+        writeIds(4, folder.resolve("b.parquet"));
+        assertEquals(List.of("[3]"), rows(night, "SELECT count(*) FROM yesterday"));
+        assertEquals(List.of("[7]"), rows(night, "SELECT count(*) FROM parquet.`" + folder + "`"));
+
+        SparkSession resumed = batch(List.of());
+        resumed.read().parquet(folder.toString()).createOrReplaceTempView("yesterday");
+        assertEquals(List.of("[3]"), rows(resumed, "SELECT count(*) FROM yesterday"));
+    }
+
+    @Test
+    void anEmptyTableStaysEmptyAndTimeTravelKeepsItsOwnSnapshot() {
+        site.sql("CREATE TABLE ice.db.young (a INT) USING iceberg");
+        assertEquals(List.of(), rows(batch(List.of()), "SELECT a FROM ice.db.young"));
+        site.sql("INSERT INTO ice.db.young VALUES (1)");
+        site.sql("ALTER TABLE ice.db.young CREATE TAG one");
+        site.sql("INSERT INTO ice.db.young VALUES (2)");
+
+        SparkSession night = batch(List.of());
+        assertEquals(List.of(), rows(night, "SELECT a, _pos FROM ice.db.young"));
+        assertEquals(List.of("[1,0]"), rows(night, "SELECT a, _pos FROM ice.db.young VERSION AS OF 'one'"));
+    }
+
+    @Test
+    void theRowsBetweenTwoSnapshotsNeedNoPin() {
+        site.sql("CREATE TABLE ice.db.steps USING iceberg AS SELECT 1 AS a");
+        site.sql("INSERT INTO ice.db.steps VALUES (2)");
+        Row step = site.sql("SELECT parent_id, snapshot_id FROM ice.db.steps.snapshots WHERE parent_id IS NOT NULL")
+                .head();
+        SparkSession night = batch(List.of());
+        night.read()
+                .option("start-snapshot-id", step.getLong(0))
+                .option("end-snapshot-id", step.getLong(1))
+                .table("ice.db.steps")
+                .createOrReplaceTempView("added");
+        assertEquals(List.of("[2]"), rows(night, "SELECT a FROM added"));
+    }
+
+    @Test
+    void anExpiredSnapshotIsRefused() {
+        site.sql("CREATE TABLE ice.db.brief USING iceberg AS SELECT 1 AS a");
+        rows(batch(List.of()), "SELECT a FROM ice.db.brief");
+        site.sql("INSERT INTO ice.db.brief VALUES (2)");
+        site.sql("CALL ice.system.expire_snapshots('db.brief', TIMESTAMP '9999-01-01')");
+        assertFails("which has expired", "SELECT a FROM ice.db.brief");
+    }
+
+    @Test
+    void aPathWithWildcardsKeepsItsFilesAndRefusesOneThatIsWrittenAnew() throws IOException {
+        Path folder = Files.createDirectory(lake.resolve("drop box"));
+        String query = "SELECT sum(id) FROM parquet.`" + folder + "/*.parquet`";
+        writeIds(10, folder.resolve("a.parquet"));
+        assertEquals(List.of("[45]"), rows(batch(List.of()), query));
+        writeIds(20, folder.resolve("b.parquet"));
+        assertEquals(List.of("[45]"), rows(batch(List.of()), query));
+        writeIds(30, folder.resolve("a.parquet"));
+        assertFails("a.parquet has been written anew", query);
+        Files.delete(folder.resolve("a.parquet"));
+        assertFails("a.parquet has been removed", query);
+    }
+
+    @Test
+    void partitionsKeepTheirValuesAndAPinCannotLeadOutOfItsFolder() {
+        Path folder = lake.resolve("mine");
+        site.sql(
+                        "SELECT id, IF(id = 0, NULL, 'a/b ü') AS s, DATE '1500-02-03' AS d, TIMESTAMP '2026-10-25 01:30:00' AS t, 0.1D AS f FROM range(2)")
+                .write()
+                .partitionBy("s", "d", "t", "f")
+                .parquet(folder.toString());
+        String query = "SELECT * FROM parquet.`" + folder + "/`";
+        assertEquals(rows(site, query), rows(batch(List.of()), query));
+        pins.replaceAll((name, state) -> state.replace("/mine/", "/mine/%2E%2E/theirs/"));
+        assertFails("has been removed from the Parquet table", query);
+        pins.replaceAll((name, state) -> state.replace("/mine/%2E%2E/", "/"));
+        assertFails("has been removed from the Parquet table", query);
+    }
+
+    private static void writeIds(int count, Path file) throws IOException {
+        Path folder = lake.resolve("ids-" + count);
+        site.range(0, count, 1, 1).write().parquet(folder.toString());
+        try (var written = Files.newDirectoryStream(folder, "part-*.parquet")) {
+            Files.move(written.iterator().next(), file, StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    private void assertFails(String words, String query) {
+        Exception failure = assertThrows(Exception.class, () -> rows(batch(List.of()), query));
+        String told = CodedFailure.of(failure).exception().getMessage();
+        assertTrue(
+                told.contains(words) && told.contains("FILE_NOT_FOUND"), () -> ExceptionUtils.getStackTrace(failure));
+    }
+
+    private SparkSession batch(List<String> queries) {
+        SparkSession session = site.newSession();
+        ForeignTables.pin(session, (name, proposal) -> pins.computeIfAbsent(name, absent -> proposal.get()));
+        session.conf().set("spark.hypercube.eager", true);
+        queries.forEach(query -> Hypercube.expect(session.sql(query)));
+        return session;
+    }
+
+    private static JsonNode report(SparkSession session, String query) {
+        return Json.read(session.sql("EXPLAIN ANALYZE " + query).head().<String>getAs("report"), JsonNode.class);
+    }
+
+    private static List<List<String>> answers(SparkSession session, List<String> queries) {
+        return queries.stream().map(query -> rows(session, query)).toList();
+    }
+
+    private static List<String> rows(SparkSession session, String query) {
+        return session.sql(query).collectAsList().stream()
+                .map(Row::toString)
+                .sorted()
+                .toList();
+    }
+}

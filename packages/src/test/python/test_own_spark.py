@@ -1,0 +1,230 @@
+"""The packages as a site uses them: installed outside the checkout, beside an Iceberg REST catalog on S3."""
+
+import importlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import textwrap
+import time
+from pathlib import Path
+
+import pytest
+from pyspark.sql import SparkSession
+
+from s3_server import AWS_ENVIRONMENT, ROOT, WEED, S3Server
+
+pytestmark = pytest.mark.timeout(1500)
+
+PAYMENTS = "SELECT id, pmod(hash(id), 900) AS payer, pmod(hash(id, 1), 900) AS payee FROM range({}, {}, 1, 1)"
+RING = "SELECT a.id AS x, b.id AS y, c.id AS z FROM db.pay a, db.pay b, db.pay c"
+RING += " WHERE a.payee = b.payer AND b.payee = c.payer AND c.payee = a.payer"
+FIRST = {"ada/ring": RING, "gated": "SELECT gate(sum(id)) AS total FROM db.pay"}
+LATER = {
+    "ben/ring": RING + " AND a.id < b.id",
+    "ben/same": RING + "  AND a.id < b.id",
+    "ben/back": "SELECT id FROM db.pay a WHERE EXISTS (SELECT 1 FROM db.pay WHERE payer = a.payee AND payee = a.payer)",
+}
+
+
+@pytest.fixture(scope="module")
+def installed(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("installed")
+    pip = [sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check"]
+    subprocess.run([*pip, "wheel", "--no-deps", "--no-build-isolation", "--wheel-dir", folder, ROOT], check=True)
+    subprocess.run([*pip, "install", "--no-deps", "--no-index", "--target", folder, *folder.glob("*.whl")], check=True)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(folder)
+        patch.chdir(tmp_path_factory.mktemp("work"))
+        own = {"PYTHONPATH": str(folder), "PYSPARK_PYTHON": sys.executable, "SPARK_LOCAL_IP": "127.0.0.1"}
+        for name, value in (AWS_ENVIRONMENT | own).items():
+            patch.setenv(name, value)
+        yield folder
+
+
+@pytest.fixture(scope="module")
+def hypercube(installed):
+    return importlib.import_module("hypercube")
+
+
+@pytest.fixture(scope="module")
+def settings(installed, tmp_path_factory):
+    if not WEED:
+        pytest.skip("SeaweedFS is not installed. .ci/run shows how to get it.")
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server.spark_settings() | {
+            "spark.master": "local[4]",
+            "spark.ui.enabled": "false",
+            "spark.ui.showConsoleProgress": "false",
+            "spark.sql.shuffle.partitions": "2",
+            "spark.serializer": "org.apache.spark.serializer.KryoSerializer",
+            "spark.sql.defaultCatalog": "lake",
+            "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+            "spark.jars": ",".join(map(str, sorted(ROOT.glob("packages/target/lake-jars/*.jar")))),
+        }
+
+
+@pytest.fixture(scope="module")
+def spark(hypercube, settings):
+    connect = {
+        "spark.plugins": "org.apache.spark.sql.connect.SparkConnectPlugin",
+        "spark.connect.grpc.binding.address": "127.0.0.1",
+        "spark.connect.grpc.binding.port": "0",
+    }
+    with hypercube.configure(SparkSession.builder.config(map=settings | connect)).getOrCreate() as session:
+        session.sql("CREATE NAMESPACE db")
+        session.udf.register("gate", lambda value: value, "bigint")
+        yield session
+
+
+@pytest.fixture(scope="module")
+def plain(spark):
+    session = spark.newSession()
+    session.conf.set("spark.hypercube.enabled", "false")
+    return session
+
+
+class Bucket:
+    def __init__(self, spark):
+        self.path = spark._jvm.org.apache.hadoop.fs.Path
+        self.files = self.path("s3a://results/").getFileSystem(spark._jsc.hadoopConfiguration())
+
+    def has(self, url):
+        return self.files.exists(self.path(url))
+
+    def move(self, url, to):
+        assert self.files.rename(self.path(url), self.path(to))
+
+
+def rows(frame):
+    return sorted(map(tuple, frame.collect()))
+
+
+def write_queries(folder, queries):
+    for name, sql in queries.items():
+        file = folder / f"{name}.sql"
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(sql, encoding="utf-8-sig")
+    return folder
+
+
+def command(installed, *arguments):
+    done = subprocess.run([installed / "bin" / "hypercube", *arguments, "--json"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return json.loads(done.stdout)
+
+
+def wait_for(condition, process):
+    while not (found := condition()):
+        assert process.poll() is None
+        time.sleep(0.2)
+    return found
+
+
+def opened_if_read(pipe):
+    try:
+        return os.fdopen(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK), "w")
+    except OSError:
+        return None
+
+
+def test_a_killed_night_resumes_on_its_snapshot(hypercube, settings, spark, plain, tmp_path):
+    plain.sql("CREATE TABLE db.pay (id LONG, payer LONG, payee LONG) TBLPROPERTIES (write.delete.mode 'merge-on-read')")
+    plain.sql("INSERT INTO db.pay " + PAYMENTS.format(0, 9000))
+    plain.sql("DELETE FROM db.pay WHERE id % 7 = 0")
+    expected = {name: rows(plain.sql(sql.replace("gate(", "("))) for name, sql in (FIRST | LATER).items()}
+    queries, out, pipe = write_queries(tmp_path / "queries", FIRST), "s3a://results/night", tmp_path / "pipe"
+    os.mkfifo(pipe)
+    script = [sys.executable, Path(__file__).with_name("doomed_night.py"), json.dumps(settings), queries, out, pipe]
+    with subprocess.Popen(script, process_group=0) as doomed:
+        try:
+            gate = wait_for(lambda: opened_if_read(pipe), doomed)
+            plain.sql("INSERT INTO db.pay " + PAYMENTS.format(9000, 12000))
+            plain.sql("DELETE FROM db.pay WHERE id % 5 = 0")
+            wait_for(lambda: Bucket(spark).has(f"{out}/ada/ring/_report.json"), doomed)
+        finally:
+            os.killpg(doomed.pid, signal.SIGKILL)
+    gate.close()
+    assert not Bucket(spark).has(f"{out}/gated")
+    assert rows(plain.sql(LATER["ben/ring"])) != expected["ben/ring"]
+
+    night = hypercube.night(spark, write_queries(queries, LATER), out)
+
+    assert night.status == "complete", night.queries
+    for name, answer in expected.items():
+        assert answer and rows(plain.read.parquet(f"{out}/{name}")) == answer, name
+    assert {query["name"]: len(query["runs"]) for query in night.fields["queries"]}["ada/ring"] == 1
+    report = spark.sql("CALL recall(:url)", {"url": f"{out}/ben/back/_report.json"}).first().text
+    assert json.loads(report)["reduction"]["passes"] > 0
+
+
+def test_a_half_published_result_cannot_be_read_and_is_completed_later(spark, plain):
+    draft, out, bucket = "s3a://results/draft", "s3a://results/half", Bucket(spark)
+
+    def run(sql, place):
+        return json.loads(spark.sql("CALL run(:sql, :out)", {"sql": sql, "out": place}).first().report)
+
+    assert run("SELECT id, repeat('x', 1000) AS pad FROM range(0, 40000, 1, 2)", draft)["parts"] == 2
+    choice = {"draft": draft, "parts": [f"part-0000{part}.parquet" for part in range(3)]}
+    spark.sql("CALL save(:url, :text)", {"url": f"{out}/_draft.json", "text": json.dumps(choice)})
+    spark.sql("CALL save(:url, 'a rival', if_absent => true)", {"url": f"{out}/_draft.json"})
+    bucket.move(f"{draft}/part-00002.parquet", "s3a://results/withheld")
+    with pytest.raises(Exception, match="part-00002"):
+        run("SELECT 1", out)
+    assert bucket.has(f"{out}/part-00001.parquet") and not bucket.has(f"{out}/_report.json")
+    with pytest.raises(Exception, match="part-00000"):
+        plain.read.schema("id LONG").parquet(out).count()
+
+    bucket.move("s3a://results/withheld", f"{draft}/part-00002.parquet")
+    with pytest.raises(Exception, match="OUTPUT_EXISTS"):
+        run("SELECT 1", out)
+    assert bucket.has(f"{out}/_report.json") and plain.read.parquet(out).count() == 40000
+
+
+def test_the_command_and_the_reports_work_on_the_sites_connect_server(installed, hypercube, spark, plain, tmp_path):
+    plain.sql("CREATE TABLE db.other (id LONG, payer LONG, payee LONG)")
+    plain.sql("INSERT INTO db.other " + PAYMENTS.format(0, 5000))
+    ring = RING.replace("db.pay", "db.other")
+    expected = rows(plain.sql(ring))
+    assert hypercube.explain(spark, ring).estimated_rows > 0
+    assert json.loads(spark.sql("EXPLAIN ANALYZE " + ring).first().report)["result_rows"] == len(expected)
+
+    server = getattr(spark._jvm.org.apache.spark.sql.connect.service, "SparkConnectService$")
+    port = getattr(server, "MODULE$").localPort()
+    queries = write_queries(tmp_path / "queries", {"ring": ring})
+    command(installed, "night", queries, "--out", tmp_path / "out", "--connect", f"sc://127.0.0.1:{port}")
+    assert rows(plain.read.parquet(str(tmp_path / "out" / "ring"))) == expected
+    assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
+
+
+def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
+    script = """
+        import hypercube, pyspark.sql
+        builder = pyspark.sql.SparkSession.builder.master("local[2]").config("spark.ui.enabled", "false")
+        spark = hypercube.configure(builder).getOrCreate()
+        spark.sql("SELECT id, id AS payer, (id + 1) % 3 AS payee FROM range(5)").write.saveAsTable("pay")
+        night = hypercube.night(spark, {"ring": input()}, "out")
+        assert night.queries[0].result_rows == 3, night.queries
+    """
+    ring = RING.replace("db.", "")
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], input=ring, text=True, cwd=tmp_path, check=True)
+    assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
+
+
+def test_the_command_runs_a_night_by_itself(installed, tmp_path):
+    (tmp_path / "pay.csv").write_text("id,payer,payee\n1,1,2\n2,2,3\n3,3,1\n4,3,4\n")
+    command(installed, "load", f"pay={tmp_path / 'pay.csv'}")
+    queries = write_queries(tmp_path / "queries", {"ring": RING.replace("db.", "")})
+    assert command(installed, "night", queries, "--out", tmp_path / "out")["queries"][0]["result_rows"] == 3
+
+
+def test_the_archive_runs_outside_the_checkout(tmp_path):
+    subprocess.run([ROOT / "packages" / "archive", tmp_path / "all.tar"], check=True)
+    with tarfile.open(tmp_path / "all.tar") as archive:
+        archive.extractall(tmp_path)
+    (tmp_path / "all.tar").unlink()
+    assert (tmp_path / "hypercube/cluster/hypercube-node.service").is_file()
+    assert list(tmp_path.glob("hypercube/target/dist/build-*/hdfs/hadoop-hdfs-*.jar"))
+    assert subprocess.check_output([tmp_path / "hypercube" / "hypercube", "--version"]).startswith(b"hypercube ")

@@ -1,0 +1,71 @@
+package hypercube.spark
+
+import scala.collection.mutable
+
+import hypercube.spark.batch.QueryReducer
+import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.estimate.{PivotValues, ShuffleBound, StatementLedger}
+import hypercube.spark.rules.RecogniseMultiJoins
+import hypercube.spark.scope.{QueryScope, QueryScopes}
+import org.apache.spark.sql.catalyst.QueryPlanningTracker
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
+
+/**
+ * Owns what one statement has in common, whichever thread works for it: its prepared blocks, and its one estimate.
+ *
+ * @param pivoted the rows that the next statement will compute again, if this one looks for a pivot's values
+ */
+private final class QueryOwner private (optimised: LogicalPlan, pivoted: Option[LogicalPlan]) {
+  val blocks: PreparedJoins = new PreparedJoins(optimised)
+
+  /** Prepares the blocks whose inputs can be read where they lie, and bounds what else will move. */
+  private def tellEstimate(session: SparkSession, stats: QueryStats, ledger: StatementLedger, scope: QueryScope): Unit =
+    ledger.tellOnce {
+      val estimated = blocks.prepareAll(session, scope.root)
+      val conf = HypercubeSettings.tuning(session.sessionState.conf)
+      // The layout may have gone since the plan was reduced over it.
+      def isReduced(plan: LogicalPlan) = plan.exists(stats.reductionOf(_).exists(QueryReducer.isUnderWay))
+      def mayReduce(plan: LogicalPlan) =
+        stats.mayReduce && (QueryReducer.mayReduce(session, conf, plan) || isReduced(plan))
+      QueryStatsRegistry.aside(session) {
+        val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce)
+        val plans = optimised +: pivoted.map(session.sessionState.executePlan(_).optimizedPlan).toSeq
+        ledger.reckonsWith(bound.copies)
+        stats.addRowsAfterJoins(bound.afterJoins(optimised, scope))
+        plans.flatMap(bound.of(_, scope)).reduceOption(_ + _)
+      }
+    }(stats.tell())
+}
+
+private object QueryOwner {
+  private val byQuery = mutable.WeakHashMap.empty[QueryExecution, QueryOwner]
+
+  /** That of the SQL execution that this thread works for. */
+  def current(session: SparkSession): Option[QueryOwner] = for {
+    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    query <- Option(SQLExecution.getQueryExecution(id.toLong))
+  } yield of(query)
+
+  /**
+   * Returns when a watched query's estimate has been told. A [[QueryExec]] calls this before it runs its plan. A query that
+   * keeps Spark's plan has no such root, so there each step that is about to move rows does.
+   */
+  def awaitEstimate(session: SparkSession): Unit = for {
+    stats <- QueryStatsRegistry.current(session)
+    ledger <- stats.ledger if !ledger.current.exists(_.isTold)
+    (execution, query) <- ledger.executions.flatMap(id => withAJoin(id).map(id -> _)).headOption
+  } QueryScopes.of(session.sparkContext).inQuery(of(query).tellEstimate(session, stats, ledger.open(execution), _))
+
+  private def of(query: QueryExecution): QueryOwner = {
+    val (optimised, pivoted) = (query.optimizedPlan, PivotValues.unapply(query.analyzed))
+    synchronized(byQuery.getOrElseUpdate(query, new QueryOwner(optimised, pivoted)))
+  }
+
+  private def withAJoin(execution: Long): Option[QueryExecution] =
+    Option(SQLExecution.getQueryExecution(execution)).filter { query =>
+      query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) &&
+      RecogniseMultiJoins.appliesTo(query.optimizedPlan) && ShuffleBound.hasJoin(query.optimizedPlan)
+    }
+}

@@ -1,0 +1,69 @@
+package hypercube.spark
+
+import java.util.Properties
+
+import scala.collection.mutable
+
+import hypercube.core.error.ErrorCode
+import hypercube.spark.estimate.ShuffleReads
+import org.apache.spark.{ExecutorLostFailure, Resubmitted, SparkContext, Success}
+import org.apache.spark.scheduler._
+import org.apache.spark.sql.hypercube.ShuffleFiles
+
+/**
+ * Charges a query for what Spark's tasks fetch from its shuffles again, after a failure or a loss, and stops the query when
+ * that would pass 1.5 times its estimate. The first fetch of each shuffle has been charged by [[CountOtherRows]].
+ *
+ * Spark tells of a task when it has been launched, so the one that is refused may have begun to fetch.
+ *
+ * @param watchOf finds the query that a stage with these properties runs for
+ */
+private final class RepeatedFetches(context: SparkContext, watchOf: Properties => Option[QueryStats])
+    extends SparkListener {
+  import RepeatedFetches.Stage
+
+  /** The tasks of a failed attempt go on, so a stage is kept until its job ends. */
+  private val stages = mutable.Map.empty[Int, Stage]
+  private val stagesOfJob = mutable.Map.empty[Int, Seq[Int]]
+
+  override def onJobStart(job: SparkListenerJobStart): Unit = stagesOfJob(job.jobId) = job.stageIds
+
+  override def onJobEnd(job: SparkListenerJobEnd): Unit =
+    stagesOfJob
+      .remove(job.jobId)
+      .foreach(own => stages --= own.filterNot(id => stagesOfJob.values.exists(_.contains(id))))
+
+  override def onStageSubmitted(submitted: SparkListenerStageSubmitted): Unit =
+    for (properties <- Option(submitted.properties); watch <- watchOf(properties)) {
+      val info = submitted.stageInfo
+      // A later job that needs a lost shuffle makes a new stage for it.
+      val work = ShuffleFiles.writtenBy(info).toLeft(info.stageId)
+      stages(info.stageId) = Stage(watch, work)
+    }
+
+  override def onTaskStart(task: SparkListenerTaskStart): Unit = for {
+    stage <- stages.get(task.stageId)
+    rows <- stage.watch.shuffleReads.ofEarlierAttempts(stage.work, task.taskInfo.partitionId)
+    if !stage.watch.canFetchAgain(rows)
+  } {
+    val reason =
+      s"[${ErrorCode.SLACK_EXHAUSTED}] Fetching the rows of one of Spark's shuffles once more would " +
+        "pass 1.5 times the query's estimate. Run it again."
+    for ((job, own) <- stagesOfJob if own.contains(task.stageId)) context.cancelJob(job, reason)
+  }
+
+  override def onTaskEnd(task: SparkListenerTaskEnd): Unit =
+    for (stage <- stages.get(task.stageId) if task.reason != Resubmitted) {
+      val metrics = Option(task.taskMetrics).map(_.shuffleReadMetrics)
+      val attempt =
+        ShuffleReads.Attempt(metrics.fold(0L)(_.recordsRead), isKnown = !task.reason.isInstanceOf[ExecutorLostFailure])
+      stage.watch.shuffleReads.add(stage.work, task.taskInfo.partitionId, attempt)
+      if (task.reason != Success) stage.watch.listener.sent(0, metrics.fold(0L)(_.remoteBytesRead))
+    }
+}
+
+private object RepeatedFetches {
+
+  /** @param work the shuffle that it writes, or else its own number */
+  private final case class Stage(watch: QueryStats, work: Either[Int, Int])
+}

@@ -1,0 +1,27 @@
+package hypercube.spark.foreign
+
+import com.fasterxml.jackson.databind.JsonNode
+import com.fasterxml.jackson.databind.node.ObjectNode
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.classic.SparkSession
+
+/** A table that others keep and may change, as one query's analysis has found it. */
+private trait ForeignTable {
+
+  /** The same for every query that means this table, whatever is written to it in between. */
+  def name: String
+
+  /** Whatever else decides the rows that this query gets from one state of the table. */
+  def reading: String = ""
+
+  /** Writes down the table's present state. Later builds must be able to read it. */
+  def describe(state: ObjectNode): Unit
+
+  /** A relation that gives the rows of that state, or fails. */
+  def open(state: JsonNode, session: SparkSession): LogicalPlan
+}
+
+private object ForeignTable {
+  def of(relation: LogicalPlan): Option[ForeignTable] =
+    IcebergTable.of(relation).orElse(DeltaTable.of(relation)).orElse(ParquetFolder.of(relation))
+}

@@ -1,0 +1,62 @@
+package hypercube.spark.since
+
+import hypercube.spark.recognise.Repeatability
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
+import org.apache.spark.sql.catalyst.plans.logical._
+
+/**
+ * A query's answer over its new tuples. The plan has two parts: below, the steps that make tuples out of rows, and
+ * above, those that sum up, sort or cut the tuples. Only the lower part is rewritten.
+ */
+private final class NewAnswer(version: Long) {
+  private val tuples = new TuplesByAge(version)
+
+  def of(query: LogicalPlan): LogicalPlan = {
+    if (!TuplesByAge.readsVersions(query)) Since.refuse("it reads no table that has versions")
+    answer(query)
+  }
+
+  private def answer(plan: LogicalPlan): LogicalPlan = plan match {
+    case _ if !TuplesByAge.readsVersions(plan) => plan
+    case _ if sumsUp(plan) =>
+      requireClear(plan)
+      plan.mapChildren(answer)
+    case _ if isSorted(plan) => plan.mapChildren(answer)
+    case _ =>
+      val fresh = tuples.allFresh(plan)
+      if (copiesAChoice(plan))
+        Since.refuse("its tuples depend on chance, or on an arbitrary choice such as a LIMIT in a subquery")
+      fresh
+  }
+
+  /** Each branch has its own copy of what is joined and looked up, and would choose for itself. */
+  private def copiesAChoice(plan: LogicalPlan): Boolean = plan.exists {
+    case join: Join => Repeatability.makesAChoice(join)
+    case step => step.subqueries.exists(Repeatability.makesAChoice)
+  }
+
+  /** Whether the plan's rows are groups of tuples, or a selection of them, and no longer the tuples themselves. */
+  private def sumsUp(plan: LogicalPlan): Boolean = plan match {
+    case _: Aggregate | _: Distinct | _: Deduplicate | _: GlobalLimit | _: LocalLimit | _: Offset | _: Tail => true
+    case _: Union => plan.children.exists(sumsUp)
+    case _: LateralJoin => false
+    case step: UnaryNode => sumsUp(step.child)
+    case _ => false
+  }
+
+  private def isSorted(plan: LogicalPlan): Boolean = plan match {
+    case _: Sort => true
+    case _ if plan.expressions.exists(SubqueryExpression.hasSubquery) => false
+    case _: Project | _: Filter | _: SubqueryAlias | _: View | _: ResolvedHint => isSorted(plan.children.head)
+    case _ => false
+  }
+
+  private def requireClear(step: LogicalPlan): Unit = step match {
+    case _: Window if !step.exists(below => below.isInstanceOf[Aggregate] || below.isInstanceOf[GlobalLimit]) =>
+      Since.refuse("a new row changes what a window function gives for old ones, also after a DISTINCT")
+    // Here a subquery can only read all rows, which would overlook an old group that a new row lets through.
+    case Filter(condition, _) if TuplesByAge.witnessesIn(condition).nonEmpty =>
+      Since.refuse("it tests groups, or rows after a DISTINCT or LIMIT, with EXISTS or IN; test the rows before that")
+    case _ => ()
+  }
+}

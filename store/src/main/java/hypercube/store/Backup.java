@@ -1,0 +1,178 @@
+package hypercube.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.DiskChecksums;
+import hypercube.store.disk.FileChecksum;
+import hypercube.store.disk.LocationParser;
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.table.SnapshotMetadata;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionHistory;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.Path;
+
+/** A folder with a copy of a store, in the store's own layout, and a file that says how far its versions go. */
+public record Backup(Path folder, Configuration hadoop) {
+    private static final String MARK = "backup";
+
+    public static Backup at(String location, Configuration hadoop) {
+        return new Backup(LocationParser.store(location), hadoop);
+    }
+
+    /** Fails unless the folder is absent or empty. */
+    public void requireFree() {
+        try {
+            var system = LocationParser.fileSystemOf(folder, hadoop);
+            if (folder.isRoot() || system.exists(folder) && system.listStatus(folder).length > 0) {
+                throw taken();
+            }
+        } catch (IOException failure) {
+            throw disk(folder).unavailable(failure);
+        }
+    }
+
+    /** The folder is put together under a hidden name, and appears only when it is whole and durable. */
+    public void write(Inventory inventory, IOFunction<String, InputStream> source) {
+        requireFree();
+        StoreDisk parent = disk(folder.getParent());
+        String draft = "./.%s.%s.partial".formatted(folder.getName(), UUID.randomUUID());
+        try (Closeable tidying = () -> parent.delete(draft)) {
+            inventory.copy(source, parent, name -> draft + "/" + name);
+            inventory.markAbsent(parent, draft + "/" + VersionHistory.EXPIRED);
+            parent.write(draft + "/" + MARK, Long.toString(inventory.latest()).getBytes(US_ASCII));
+            parent.sync(draft);
+            if (!parent.renameFolder(draft, "./" + folder.getName())) {
+                throw taken();
+            }
+            parent.sync(".");
+        } catch (IOException failure) {
+            throw new CodedException(
+                    ErrorCode.FAILED, "The backup to %s has failed: %s".formatted(folder, failure), failure);
+        }
+    }
+
+    /**
+     * Fills an empty store. The files are copied into a draft and then moved, so that an attempt which was given up on
+     * overwrites nothing. All of the versions appear at once, when their folder is moved last.
+     */
+    Inventory restoreInto(VersionPublisher store, Optional<Long> version) throws IOException {
+        StoreDisk source = disk(folder);
+        var history = new VersionHistory(source);
+        Inventory inventory = reading(() -> inventory(source, history, version));
+        StoreDisk target = store.disk();
+        if (store.history().latest() == 0) {
+            try (LoadTransaction transaction = store.begin()) {
+                String draft = transaction.beginRestore();
+                reading(() -> {
+                    inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
+                    return null;
+                });
+                moveData(target, draft);
+                publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
+            }
+        }
+        // A repeat finds what the first attempt has restored.
+        if (store.history().latest() != inventory.latest()
+                || !store.history().manifest(inventory.latest()).equals(history.manifest(inventory.latest()))) {
+            throw new CodedException(
+                    ErrorCode.OUTPUT_EXISTS,
+                    "The store has versions already, and a backup is restored only into an empty one. To go back within a store, use rollback.");
+        }
+        target.sync(".");
+        return inventory;
+    }
+
+    /** A file that is there already is whole, and comes from an earlier attempt. */
+    private static void moveData(StoreDisk store, String draft) throws IOException {
+        for (StoreDisk.Entry load : store.list(draft + "/" + LoadTransaction.DATA)) {
+            String folder = LoadTransaction.DATA + "/" + load.name();
+            if (!store.renameFolder(draft + "/" + folder, folder)) {
+                for (StoreDisk.Entry file : store.list(draft + "/" + folder)) {
+                    store.renameIfAbsent(draft + "/" + folder + "/" + file.name(), folder + "/" + file.name());
+                }
+                store.sync(folder);
+            }
+        }
+        store.sync(LoadTransaction.DATA);
+    }
+
+    /** While the store has marks of expiry and no version, it takes no load. */
+    private static void publish(VersionPublisher store, Inventory inventory, String manifests) throws IOException {
+        StoreDisk target = store.disk();
+        List<StoreDisk.Entry> earlierMarks = target.list(VersionHistory.EXPIRED);
+        if (store.history().latest() > 0) {
+            return;
+        }
+        Set<String> wanted = inventory.absent().stream().map(String::valueOf).collect(Collectors.toSet());
+        for (StoreDisk.Entry mark : earlierMarks) {
+            if (!wanted.contains(mark.name())) {
+                target.delete(VersionHistory.EXPIRED + "/" + mark.name());
+            }
+        }
+        inventory.markAbsent(target, VersionHistory.EXPIRED);
+        try {
+            if (!target.renameFolder(manifests, VersionHistory.VERSIONS)
+                    && !FileChecksum.of(target.read(VersionHistory.manifestOf(1)))
+                            .confirms(inventory.files().get(VersionHistory.manifestOf(1)))) {
+                target.delete(VersionHistory.EXPIRED);
+            }
+        } catch (IOException failure) {
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The store failed at the end of the restore (%s). Run it again.".formatted(failure),
+                    failure);
+        }
+    }
+
+    private Inventory inventory(StoreDisk source, VersionHistory history, Optional<Long> version) throws IOException {
+        if (!LocationParser.fileSystemOf(folder, hadoop).exists(source.path(MARK))) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, folder + " is not a folder that `backup` has written.");
+        } else if (!new String(source.read(MARK), US_ASCII).equals(Long.toString(history.latest()))) {
+            throw new CodedException(ErrorCode.CORRUPT_STORE, "Its versions are not those that were backed up.");
+        }
+        List<LoadVersion> versions =
+                version.isPresent() ? List.of(history.readable(version.get())) : history.readable();
+        return Inventory.of(versions, source, history, new SnapshotMetadata(source, history));
+    }
+
+    /** Damage to a backup is bad input, and not damage to the store. */
+    private <T> T reading(IOSupplier<T> action) throws IOException {
+        try {
+            return action.get();
+        } catch (FileNotFoundException | ChecksumException | CodedException failure) {
+            if (failure instanceof CodedException coded && coded.code() != ErrorCode.CORRUPT_STORE) {
+                throw coded;
+            }
+            throw new CodedException(
+                    ErrorCode.CORRUPT_FILE,
+                    "The backup %s is damaged. %s"
+                            .formatted(
+                                    folder,
+                                    failure instanceof CodedException coded ? coded.reason() : failure.getMessage()));
+        }
+    }
+
+    private StoreDisk disk(Path root) {
+        return StoreDisk.at(root.toString(), hadoop);
+    }
+
+    private CodedException taken() {
+        return new CodedException(ErrorCode.OUTPUT_EXISTS, folder + " already exists. Choose another, or remove it.");
+    }
+}

@@ -1,0 +1,114 @@
+package hypercube.store;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.FileChecksum;
+import hypercube.store.disk.ParallelIo;
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.table.SnapshotMetadata;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.Snapshot;
+import hypercube.store.version.VersionHistory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.output.TeeOutputStream;
+
+/**
+ * What a copy of a store consists of. It has the manifests of all versions up to its latest, since those remember the
+ * keys and the numbers, and the files of the versions that can be read in it.
+ *
+ * @param absent the versions that are copied without their files, and so have expired in the copy
+ * @param files each with the checksum that its copy must have
+ */
+public record Inventory(long latest, List<Long> absent, SortedMap<String, FileChecksum> files) {
+    private static final Pattern NAME = Pattern.compile("versions/[0-9]+|data/[\\w-]+/[\\w-][\\w.-]*");
+    private static final int FILES_AT_ONCE = 8;
+
+    public Inventory {
+        files.keySet().forEach(Inventory::requireStoredFile);
+    }
+
+    /** @param versions oldest first; nothing may expire them meanwhile */
+    static Inventory of(List<LoadVersion> versions, StoreDisk disk, VersionHistory history, SnapshotMetadata snapshots)
+            throws IOException {
+        SortedMap<String, FileChecksum> files = new TreeMap<>();
+        for (Snapshot snapshot : versions.stream()
+                .flatMap(version -> version.tables().values().stream())
+                .distinct()
+                .toList()) {
+            snapshots
+                    .checksumsOf(snapshot)
+                    .forEach((name, checksum) ->
+                            files.merge(name, checksum, (one, other) -> one.isKnown() ? one : other));
+        }
+        long latest = versions.get(versions.size() - 1).number();
+        Set<Long> present = versions.stream().map(LoadVersion::number).collect(Collectors.toSet());
+        List<Long> absent = new ArrayList<>();
+        for (long number = 1; number <= latest; number++) {
+            history.manifest(number); // Fails if it is damaged.
+            String manifest = VersionHistory.manifestOf(number);
+            files.put(manifest, FileChecksum.of(disk.read(manifest)));
+            if (!present.contains(number)) {
+                absent.add(number);
+            }
+        }
+        return new Inventory(latest, absent, files);
+    }
+
+    public static String requireStoredFile(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "'%s' is not the name of a store's file.".formatted(name));
+        }
+        return name;
+    }
+
+    /** How many versions can be read in the copy. */
+    public long versions() {
+        return latest - absent.size();
+    }
+
+    /**
+     * Copies every file durably, and fails unless it has its checksum.
+     *
+     * @param place gives each file's name on the target
+     */
+    void copy(IOFunction<String, InputStream> source, StoreDisk target, UnaryOperator<String> place)
+            throws IOException {
+        List<String> folders = files.keySet().stream()
+                .map(place)
+                .map(name -> name.substring(0, name.lastIndexOf('/')))
+                .distinct()
+                .toList();
+        ParallelIo.forEach(folders, FILES_AT_ONCE, target::makeFolder);
+        ParallelIo.forEach(List.copyOf(files.keySet()), FILES_AT_ONCE, name -> {
+            var copied = new FileChecksum.Sink();
+            try (InputStream in = source.apply(name);
+                    OutputStream out = new TeeOutputStream(target.create(place.apply(name)), copied)) {
+                IOUtils.copyLarge(in, out, new byte[1 << 20]);
+            }
+            if (files.get(name).isKnown() && !copied.checksum().confirms(files.get(name))) {
+                throw new CodedException(
+                        ErrorCode.CORRUPT_STORE,
+                        "The file %s fails its checksum, so nothing was copied.".formatted(name));
+            }
+        });
+        ParallelIo.forEach(folders, FILES_AT_ONCE, target::sync);
+    }
+
+    void markAbsent(StoreDisk target, String folder) throws IOException {
+        target.makeFolder(folder);
+        ParallelIo.forEach(absent, FILES_AT_ONCE, number -> target.touch(folder + "/" + number));
+        target.sync(folder);
+    }
+}

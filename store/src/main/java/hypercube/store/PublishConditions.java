@@ -1,0 +1,27 @@
+package hypercube.store;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import java.util.Optional;
+
+/**
+ * What any request for a new version may come with.
+ *
+ * @param key if an earlier request had the same, its version is returned and nothing is changed
+ * @param ifVersion the request is refused unless this is still the latest version; 0 stands for an empty store
+ */
+public record PublishConditions(Optional<String> key, Optional<Long> ifVersion) {
+    public static final PublishConditions NONE = new PublishConditions(Optional.empty(), Optional.empty());
+
+    public PublishConditions {
+        key.ifPresent(LoadSpec::requireValidKey);
+    }
+
+    void requireLatest(long latest) {
+        if (ifVersion.isPresent() && ifVersion.get() != latest) {
+            throw new CodedException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "The latest version is %d, and not %d, so nothing was changed.".formatted(latest, ifVersion.get()));
+        }
+    }
+}

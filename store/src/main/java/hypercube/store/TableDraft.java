@@ -1,0 +1,207 @@
+package hypercube.store;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.table.DataFileWriter;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.TableTraits;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.Snapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * What one statement does to one table, from the version that it read until it is published. The table must then be as
+ * the statement found it, but for two cases. Inserted rows go on top of any others. And a statement that looks at one row
+ * at a time keeps its work when rows have been appended meanwhile, and is run again over just those.
+ */
+public final class TableDraft {
+    /** What one analyst may keep. */
+    private static final long MOST_OWN_BYTES = 256 << 20;
+
+    private static final int MOST_OWN_NAMES = 200;
+
+    private enum Effect {
+        NONE,
+        INSERT,
+        REWRITE,
+        REPLACE
+    }
+
+    private final VersionPublisher publisher;
+    private final LoadTransaction transaction;
+    private final TableName name;
+    private final Set<String> examined = new HashSet<>();
+    private final Set<String> removed = new HashSet<>();
+    private final List<SnapshotContents.File> added = new ArrayList<>();
+    private final Set<String> tablesRead = new HashSet<>();
+    private Optional<Snapshot> base = Optional.empty();
+    private Optional<SnapshotContents> found = Optional.empty();
+    private Optional<SnapshotContents> replacement = Optional.empty();
+    private Effect effect = Effect.NONE;
+    private boolean joins;
+    private Optional<TableChangeSummary> summary = Optional.empty();
+
+    TableDraft(VersionPublisher publisher, LoadTransaction transaction, TableName name) {
+        this.publisher = publisher;
+        this.transaction = transaction;
+        this.name = name;
+    }
+
+    public TableName name() {
+        return name;
+    }
+
+    /** The table as the statement finds it. Empty if there is none. */
+    public Optional<SnapshotContents> found() {
+        return found;
+    }
+
+    /** Whether an earlier run of the statement has dealt with this file. */
+    public boolean hasExamined(SnapshotContents.File file) {
+        return examined.contains(file.name());
+    }
+
+    /** Notes a table that the statement reads, other than to rewrite it. */
+    public void reads(String table) {
+        tablesRead.add(table);
+    }
+
+    /** Notes that the statement has a join or a subquery, which may mix the rows of its files. */
+    public void markJoin() {
+        joins = true;
+    }
+
+    public boolean joins() {
+        return joins;
+    }
+
+    public DataFileWriter writer(SparkSession spark, StructType schema) {
+        try {
+            long bytes = found.map(SnapshotContents::bytes).orElse(0L);
+            DataFileWriter writer = DataFileWriter.of(spark, schema, bytes, publisher.disk(), transaction.folder());
+            return name.owner().isPresent() ? writer.limitedTo(MOST_OWN_BYTES) : writer;
+        } catch (IOException failure) {
+            throw publisher.disk().unavailable(failure);
+        }
+    }
+
+    /** Makes the table or view anew. It stays shared if it was. */
+    public void create(StructType schema, Optional<String> view) {
+        boolean shared = found.map(old -> old.traits().shared()).orElse(false);
+        replace(Optional.of(
+                new SnapshotContents(schema, List.of(), new TableTraits(view.orElse(null), shared, Set.of()))));
+    }
+
+    public void drop() {
+        replace(Optional.empty());
+    }
+
+    public void truncate() {
+        create(replacement.or(() -> found).orElseThrow().schema(), Optional.empty());
+    }
+
+    public void share(boolean shared) {
+        replace(found.map(table -> table.with(table.traits().sharing(shared))));
+    }
+
+    public void insert(List<SnapshotContents.File> files) {
+        added.addAll(files);
+        effect = effect == Effect.REPLACE ? effect : Effect.INSERT;
+    }
+
+    /** Replaces some files, and leaves the table's others as they are. */
+    public void rewrite(List<SnapshotContents.File> old, List<SnapshotContents.File> files) {
+        old.forEach(file -> removed.add(file.name()));
+        found.orElseThrow().files().forEach(file -> examined.add(file.name()));
+        added.addAll(files);
+        effect = Effect.REWRITE;
+    }
+
+    /** Begins a run of the statement over a version's tables. */
+    void startAt(Map<String, Snapshot> tables) throws IOException {
+        Optional<SnapshotContents> now = contentsIn(tables);
+        if (!(effect == Effect.REWRITE && !joins && hasOnlyGrown(now))) {
+            examined.clear();
+            removed.clear();
+            added.clear();
+            replacement = Optional.empty();
+            effect = Effect.NONE;
+        }
+        tablesRead.clear();
+        base = snapshotIn(tables);
+        found = now;
+    }
+
+    /** False if the table has changed in a way that the statement must be run again for. */
+    boolean applyTo(Map<String, Snapshot> tables, long number) throws IOException {
+        Optional<SnapshotContents> before = contentsIn(tables);
+        boolean isBlindInsert = effect == Effect.INSERT && !tablesRead.contains(name.toString());
+        if (!snapshotIn(tables).equals(base) && !(isBlindInsert && hasSameColumns(before))) {
+            return false;
+        }
+        Optional<SnapshotContents> after = (effect == Effect.REPLACE ? replacement : before)
+                .map(table -> table.without(removed).followedBy(added));
+        if (after.isEmpty()) {
+            tables.remove(name.toString());
+        } else if (!after.equals(before)) {
+            tables.put(name.toString(), publisher.write(transaction, after.get(), number));
+            requireWithinAllowance(tables);
+        }
+        summary = Optional.of(TableChangeSummary.of(name, before, after));
+        return true;
+    }
+
+    Optional<TableChangeSummary> summary() {
+        return summary;
+    }
+
+    private void replace(Optional<SnapshotContents> table) {
+        replacement = table;
+        effect = Effect.REPLACE;
+    }
+
+    private boolean hasOnlyGrown(Optional<SnapshotContents> now) {
+        return hasSameColumns(now) && now.get().fileNames().containsAll(examined);
+    }
+
+    private boolean hasSameColumns(Optional<SnapshotContents> now) {
+        return now.map(SnapshotContents::schema).equals(found.map(SnapshotContents::schema));
+    }
+
+    private Optional<Snapshot> snapshotIn(Map<String, Snapshot> tables) {
+        return Optional.ofNullable(tables.get(name.toString()));
+    }
+
+    private Optional<SnapshotContents> contentsIn(Map<String, Snapshot> tables) throws IOException {
+        Optional<Snapshot> snapshot = snapshotIn(tables);
+        return snapshot.isEmpty()
+                ? Optional.empty()
+                : Optional.of(publisher.snapshots().read(snapshot.get()));
+    }
+
+    private void requireWithinAllowance(Map<String, Snapshot> tables) throws IOException {
+        long bytes = 0;
+        int names = 0;
+        for (var table : tables.entrySet()) {
+            if (name.owner().isPresent()
+                    && TableName.parse(table.getKey()).owner().equals(name.owner())) {
+                bytes += publisher.snapshots().read(table.getValue()).bytes();
+                names++;
+            }
+        }
+        if (bytes > MOST_OWN_BYTES || names > MOST_OWN_NAMES) {
+            throw new CodedException(
+                    ErrorCode.FORBIDDEN,
+                    "An analyst may keep %d tables and views, of %d MB in all. Drop some, or publish the rows with --out."
+                            .formatted(MOST_OWN_NAMES, MOST_OWN_BYTES >> 20));
+        }
+    }
+}

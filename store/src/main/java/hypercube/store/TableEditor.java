@@ -1,0 +1,86 @@
+package hypercube.store;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.Snapshot;
+import hypercube.store.version.VersionPin;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+
+/** Publishes the versions that come from no files: a statement's, and a rollback's. */
+record TableEditor(VersionPublisher publisher) {
+    private static final int MOST_RUNS = 10;
+
+    Receipt change(
+            TableName table, PublishConditions conditions, BiConsumer<TableDraft, Optional<VersionPin>> statement)
+            throws IOException {
+        Optional<Receipt> repeated = publisher.check(conditions);
+        if (repeated.isPresent()) {
+            return repeated.get();
+        }
+        try (LoadTransaction transaction = publisher.begin()) {
+            var draft = new TableDraft(publisher, transaction, table);
+            for (int run = 0; run < MOST_RUNS; run++) {
+                try (VersionPin base = publisher.pins().pinLatest().orElse(null)) {
+                    draft.startAt(base == null ? Map.of() : base.version().tables());
+                    try {
+                        statement.accept(draft, Optional.ofNullable(base));
+                    } catch (Exception failure) { // Spark throws checked exceptions undeclared.
+                        // Its own earlier attempt may have made or dropped the table since the key was looked up.
+                        return publisher
+                                .check(conditions)
+                                .orElseThrow(() -> ExceptionUtils.<RuntimeException>asRuntimeException(failure));
+                    }
+                }
+                Optional<Receipt> receipt = publisher.publish(transaction, conditions, draft::applyTo);
+                if (receipt.isPresent()) {
+                    return receipt.get().repeated()
+                            ? receipt.get()
+                            : new Receipt(receipt.get().version(), false, draft.summary());
+                }
+            }
+        }
+        throw new CodedException(
+                ErrorCode.TABLE_CHANGED,
+                "Others changed %s under each of %d runs of the statement, so it changed nothing. Try later."
+                        .formatted(table, MOST_RUNS));
+    }
+
+    /** @param table without it, all that no analyst owns */
+    Receipt rollBack(long number, Optional<TableName> table, PublishConditions conditions) throws IOException {
+        Optional<Receipt> repeated = publisher.check(conditions);
+        if (repeated.isPresent()) {
+            return repeated.get();
+        }
+        try (LoadTransaction transaction = publisher.begin();
+                VersionPin old = publisher.pins().pin(number)) {
+            Map<String, Snapshot> wanted = new TreeMap<>(old.version().tables());
+            Predicate<String> goesBack = name -> table.map(TableName.parse(name)::equals)
+                    .orElse(TableName.parse(name).owner().isEmpty());
+            wanted.keySet().removeIf(goesBack.negate());
+            if (table.isPresent() && wanted.isEmpty()) {
+                throw new CodedException(
+                        ErrorCode.BAD_OPTION, "Version %d has no table %s.".formatted(number, table.get()));
+            }
+            transaction.borrowFrom(number);
+            for (Snapshot snapshot : wanted.values()) {
+                SnapshotContents contents = publisher.snapshots().read(snapshot);
+                publisher.snapshots().verifier().requireSound(contents.files(), contents.schema());
+            }
+            return publisher
+                    .publish(transaction, conditions, (tables, next) -> {
+                        tables.keySet().removeIf(goesBack);
+                        tables.putAll(wanted);
+                        return true;
+                    })
+                    .orElseThrow();
+        }
+    }
+}

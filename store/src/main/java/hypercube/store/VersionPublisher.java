@@ -1,0 +1,90 @@
+package hypercube.store;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.SnapshotMetadata;
+import hypercube.store.version.Leases;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.Snapshot;
+import hypercube.store.version.VersionHistory;
+import hypercube.store.version.VersionPin;
+import hypercube.store.version.VersionPins;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Publishes a transaction on top of the latest version. One that loses the race for a number builds on the winner. */
+record VersionPublisher(
+        StoreDisk disk, VersionHistory history, Leases leases, VersionPins pins, SnapshotMetadata snapshots) {
+    private static final int MOST_RACES_LOST = 1000;
+
+    interface Revision {
+        /**
+         * Changes the latest version's tables into those of the next.
+         *
+         * @return false if it cannot be applied to these tables
+         */
+        boolean applyTo(Map<String, Snapshot> tables, long nextNumber) throws IOException;
+    }
+
+    LoadTransaction begin() throws IOException {
+        return new LoadTransaction(disk, history, leases);
+    }
+
+    /** The receipt of an earlier request with the same key. If there is none, the expected version must be the latest. */
+    Optional<Receipt> check(PublishConditions conditions) throws IOException {
+        return check(conditions, history.latest());
+    }
+
+    /** Empty if the revision cannot be applied to the latest version. */
+    Optional<Receipt> publish(LoadTransaction transaction, PublishConditions conditions, Revision revision)
+            throws IOException {
+        for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
+            try (VersionPin base = pins.pinLatest().orElse(null)) {
+                long latest = base == null ? 0 : base.version().number();
+                Optional<Receipt> repeated = check(conditions, latest);
+                if (repeated.isPresent()) {
+                    return repeated;
+                }
+                if (latest == 0 && !disk.list(VersionHistory.EXPIRED).isEmpty() && history.latest() == 0) {
+                    throw new CodedException(
+                            ErrorCode.STORAGE_UNAVAILABLE,
+                            "A restore of this store has not finished. Wait for it, or run it again.");
+                }
+                SortedMap<String, Snapshot> tables =
+                        new TreeMap<>(base == null ? Map.of() : base.version().tables());
+                if (!revision.applyTo(tables, latest + 1)) {
+                    return Optional.empty();
+                }
+                Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+                LoadVersion version = new LoadVersion(latest + 1, transaction.id(), now, conditions.key(), tables);
+                if (transaction.publish(version)) {
+                    return Optional.of(new Receipt(version, false));
+                }
+            }
+        }
+        throw new CodedException(ErrorCode.LIMIT_REACHED, "Too many loads are racing; try again later.");
+    }
+
+    /** Writes a table's metadata for the version that is about to be published. */
+    Snapshot write(LoadTransaction transaction, SnapshotContents table, long number) throws IOException {
+        return snapshots.write(transaction.folder(), table.publishedAs(transaction.id(), number));
+    }
+
+    /** The key is looked up after the latest version, so a repeat is never taken for a conflict with itself. */
+    private Optional<Receipt> check(PublishConditions conditions, long latest) throws IOException {
+        Optional<LoadVersion> earlier =
+                conditions.key().isPresent() ? history.withKey(conditions.key().get()) : Optional.empty();
+        if (earlier.isEmpty()) {
+            conditions.requireLatest(latest);
+        }
+        return earlier.map(version -> new Receipt(version, true));
+    }
+}

@@ -1,0 +1,93 @@
+package hypercube.store.catalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.catalyst.expressions.OuterReference;
+import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
+import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Offset;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.Sample;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.plans.logical.Window;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.storage.StorageLevel;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.AbstractPartialFunction;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Computes once the subqueries of a DELETE, UPDATE or MERGE whose rows may be an arbitrary choice, as under a LIMIT.
+ * Spark copies a subquery to find the files, and for an UPDATE again to find the rows that stay. If the copies chose
+ * differently, rows would be lost or doubled.
+ */
+final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
+    private static final List<Class<?>> MAY_CHOOSE =
+            List.of(GlobalLimit.class, Offset.class, Sample.class, Window.class, Aggregate.class, Deduplicate.class);
+
+    private final List<LogicalPlan> subqueries;
+    private final Map<LogicalPlan, LogicalRDD> stored = new HashMap<>();
+
+    private StoredSubqueries(LogicalPlan statement) {
+        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
+    }
+
+    static LogicalPlan in(LogicalPlan plan) {
+        if (!(plan instanceof ReplaceData)) {
+            return plan;
+        }
+        var statement = (ReplaceData) plan.transformDownWithSubqueries(new StoredSubqueries(plan));
+        CorrelatedChoices.refuseIn(statement);
+        return statement;
+    }
+
+    /** Only a whole subquery, or what has a name, is the same in every copy. */
+    @Override
+    public boolean isDefinedAt(LogicalPlan plan) {
+        if (!(plan instanceof SubqueryAlias || subqueries.contains(plan))) {
+            return false;
+        }
+        List<LogicalPlan> steps = new ArrayList<>();
+        plan.foreachWithSubqueries(step -> {
+            steps.add(step);
+            return BoxedUnit.UNIT;
+        });
+        return steps.stream().anyMatch(StoredSubqueries::mayChoose) && standsAlone(plan, steps);
+    }
+
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+        LogicalRDD rows = stored.computeIfAbsent(
+                plan.canonicalized(), first -> (LogicalRDD) Dataset.ofRows(SparkSession.active(), plan)
+                        .localCheckpoint(true, StorageLevel.MEMORY_AND_DISK_2())
+                        .logicalPlan());
+        return StandIn.of(plan, rows.newInstance());
+    }
+
+    private static boolean mayChoose(LogicalPlan step) {
+        return MAY_CHOOSE.contains(step.getClass()) || !step.deterministic();
+    }
+
+    private static boolean standsAlone(LogicalPlan plan, List<LogicalPlan> steps) {
+        Set<Long> defined = steps.stream()
+                .filter(CTERelationDef.class::isInstance)
+                .map(step -> ((CTERelationDef) step).id())
+                .collect(Collectors.toSet());
+        // A subquery within the plan can refer only to the level just above it.
+        return !plan.exists(step ->
+                        CorrelatedChoices.partsOf(step.expressions()).anyMatch(OuterReference.class::isInstance))
+                && steps.stream()
+                        .noneMatch(step ->
+                                step instanceof CTERelationRef reference && !defined.contains(reference.cteId()));
+    }
+}

@@ -1,0 +1,161 @@
+package hypercube.store.catalog;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.TableName;
+import hypercube.store.table.TableTraits;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.catalyst.TableIdentifier;
+import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
+import org.apache.spark.sql.catalyst.analysis.Analyzer;
+import org.apache.spark.sql.catalyst.catalog.CatalogStorageFormat;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
+import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.collection.immutable.List$;
+import scala.collection.immutable.Map$;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.AbstractPartialFunction;
+
+/**
+ * A view, analysed for the query that names it. Spark resolves no views of a catalog such as ours, so the catalog gives
+ * this as a table, and {@link #expansion} puts the plan in its place.
+ *
+ * @param plan fails if the view no longer fits its tables, which must not keep it from being listed
+ */
+record StoredView(String name, Map<String, String> properties, StructType schema, Supplier<LogicalPlan> plan)
+        implements Table {
+    private static final int MOST_NESTED = 32;
+
+    /** The views that this thread is within. */
+    private static final ThreadLocal<Deque<TableName>> OPEN = ThreadLocal.withInitial(ArrayDeque::new);
+
+    static StoredView of(TableName name, TableTraits traits) {
+        Map<String, String> properties =
+                Map.of("hypercube.view", traits.view(), "hypercube.shared", Boolean.toString(traits.shared()));
+        try {
+            LogicalPlan plan = analyse(name, traits.view());
+            return new StoredView(name.toString(), properties, plan.schema(), () -> plan);
+        } catch (Exception failure) { // Spark throws checked exceptions undeclared.
+            String reason;
+            if (failure instanceof AnalysisException mistake) {
+                reason = mistake.getSimpleMessage();
+            } else if (failure instanceof CodedException coded
+                    && coded.code().exitCode() == ErrorCode.BAD_SQL.exitCode()) {
+                reason = coded.reason();
+            } else {
+                throw failure;
+            }
+            return new StoredView(name.toString(), properties, new StructType(), () -> {
+                throw new CodedException(ErrorCode.BAD_SQL, "The view %s cannot be read: %s".formatted(name, reason));
+            });
+        }
+    }
+
+    /** The view whose query this thread is analysing. */
+    static Optional<TableName> enclosing() {
+        return Optional.ofNullable(OPEN.get().peek());
+    }
+
+    /** As for Spark's own permanent views, the session's temporary views, functions and variables are out of sight. */
+    static LogicalPlan analyse(TableName name, String query) {
+        if (OPEN.get().contains(name) || OPEN.get().size() == MOST_NESTED) {
+            throw new CodedException(
+                    ErrorCode.BAD_SQL,
+                    "The view %s reads itself, or lies under %d others.".formatted(name, MOST_NESTED));
+        }
+        var state = SparkSession.active().sessionState();
+        Analyzer analyzer = state.analyzer();
+        OPEN.get().push(name);
+        try {
+            LogicalPlan parsed = state.sqlParser().parseQuery(query);
+            return AnalysisContext.withNewAnalysisContext(
+                    () -> AnalysisContext.withAnalysisContext(description(name), () -> {
+                        LogicalPlan analysed =
+                                analyzer.org$apache$spark$sql$catalyst$analysis$Analyzer$$executeSameContext(parsed);
+                        analyzer.checkAnalysis(analysed);
+                        return analysed;
+                    }));
+        } catch (ParseException malformed) {
+            throw ExceptionUtils.asRuntimeException(malformed);
+        } finally {
+            OPEN.get().pop();
+        }
+    }
+
+    static Rule<LogicalPlan> expansion() {
+        return new Expansion();
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public StructType schema() {
+        return schema;
+    }
+
+    @Override
+    public Set<TableCapability> capabilities() {
+        return Set.of();
+    }
+
+    /** Spark reads only where the view's names are looked up. */
+    private static CatalogTable description(TableName name) {
+        var namespace =
+                CollectionConverters.asScala(List.of(TableNames.DEFAULT)).toSeq();
+        return CatalogTable.apply(
+                TableIdentifier.apply(name.table()),
+                CatalogTableType.VIEW(),
+                CatalogStorageFormat.empty(),
+                new StructType(),
+                Option.empty(),
+                List$.MODULE$.empty(),
+                Option.empty(),
+                "",
+                0,
+                0,
+                "",
+                CatalogTable.catalogAndNamespaceToProps(VersionCatalog.NAME, namespace),
+                Option.empty(),
+                Option.empty(),
+                Option.empty(),
+                Option.empty(),
+                List$.MODULE$.empty(),
+                false,
+                true,
+                Map$.MODULE$.empty(),
+                Option.empty());
+    }
+
+    private static final class Expansion extends Rule<LogicalPlan> {
+        @Override
+        public LogicalPlan apply(LogicalPlan plan) {
+            return plan.resolveOperatorsUp(new AbstractPartialFunction<>() {
+                @Override
+                public boolean isDefinedAt(LogicalPlan operator) {
+                    return operator instanceof DataSourceV2Relation relation && relation.table() instanceof StoredView;
+                }
+
+                @Override
+                public LogicalPlan apply(LogicalPlan relation) {
+                    return StandIn.of(relation, ((StoredView) ((DataSourceV2Relation) relation).table()).plan.get());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package hypercube.store.table;
+
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.DiskChecksums;
+import hypercube.store.disk.FileChecksum;
+import hypercube.store.disk.StoreDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.output.TeeOutputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+
+/** One task's files. It begins another when a file is full, or when a row comes from another version than the last. */
+final class RollingFileWriter implements DataWriter<InternalRow> {
+    /** Within one HDFS block, so that a whole file is on each machine that has its start. */
+    private static final long FILE_BYTES = 120 << 20;
+
+    private static final long ROW_GROUP_BYTES = 32 << 20;
+    private static final int ROWS_BETWEEN_CHECKS = 1024;
+
+    record Written(List<SnapshotContents.File> files) implements WriterCommitMessage {}
+
+    private final DataFileWriter job;
+    private final Configuration configuration;
+    private final StoreDisk disk;
+    private final List<SnapshotContents.File> files = new ArrayList<>();
+    private long finishedBytes;
+
+    // The file that is open, unless `out` is null.
+    private FSDataOutputStream out;
+    private ParquetWriter<InternalRow> writer;
+    private FileChecksum.Sink whole;
+    private String name;
+    private long version;
+    private long rows;
+
+    RollingFileWriter(DataFileWriter job) {
+        this.job = job;
+        this.configuration = new Configuration(job.hadoop().value().value());
+        this.disk = StoreDisk.at(job.root(), configuration);
+    }
+
+    @Override
+    public void write(InternalRow row) {
+        add(row, SnapshotContents.File.OF_ITS_LOAD);
+    }
+
+    /** @param metadata begins with the version that added the row, which is NULL for a new one */
+    @Override
+    public void write(InternalRow metadata, InternalRow row) {
+        add(row, metadata.isNullAt(0) ? SnapshotContents.File.OF_ITS_LOAD : metadata.getLong(0));
+    }
+
+    @Override
+    public Written commit() {
+        try {
+            finishFile();
+        } catch (IOException failure) {
+            throw disk.unavailable(failure);
+        }
+        return new Written(files);
+    }
+
+    /** The files are left to their transaction, or to the collector. */
+    @Override
+    public void abort() {}
+
+    /** Only a task that has failed still has a file open. */
+    @Override
+    public void close() {
+        IOUtils.closeQuietly(writer, out);
+    }
+
+    private void add(InternalRow row, long addedIn) {
+        try {
+            if (out == null || addedIn != version) {
+                finishFile();
+                beginFile(addedIn);
+            }
+            writer.write(row);
+            if (++rows % ROWS_BETWEEN_CHECKS == 0) {
+                long bytes = writer.getDataSize();
+                if (finishedBytes + bytes > job.mostBytes()) {
+                    throw new CodedException(
+                            ErrorCode.FORBIDDEN,
+                            "An analyst's tables may take %,d MB in all. Publish a larger result with --out."
+                                    .formatted(job.mostBytes() >> 20));
+                } else if (bytes >= FILE_BYTES) {
+                    finishFile();
+                }
+            }
+        } catch (IOException failure) {
+            throw disk.unavailable(failure);
+        }
+    }
+
+    private void beginFile(long addedIn) throws IOException {
+        name = job.folder() + "/" + UUID.randomUUID() + ".parquet";
+        version = addedIn;
+        rows = 0;
+        whole = new FileChecksum.Sink();
+        out = new FSDataOutputStream(new TeeOutputStream(disk.create(name), whole), null);
+        var builder = new RowWriterBuilder(out)
+                .withoutDictionariesForLongs(job.schema())
+                .withConf(configuration)
+                .withCompressionCodec(CompressionCodecName.SNAPPY)
+                .withWriterVersion(WriterVersion.PARQUET_2_0)
+                .withRowGroupSize(ROW_GROUP_BYTES)
+                .withRowGroupRowCountLimit(job.rowGroupRows());
+        writer = builder.build();
+    }
+
+    private void finishFile() throws IOException {
+        if (out == null) {
+            return;
+        }
+        ParquetWriter<InternalRow> finished = writer;
+        long bytes;
+        try (FSDataOutputStream stream = out) {
+            out = null;
+            writer = null;
+            finished.close();
+            bytes = stream.getPos();
+        }
+        List<BlockMetaData> rowGroups = finished.getFooter().getBlocks();
+        List<Long> starts =
+                rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
+        FileChecksum checksum =
+                whole.checksum().takenFrom(DiskChecksums.of(disk).identity(name));
+        files.add(new SnapshotContents.File(
+                name, rows, bytes, starts, ColumnBounds.of(rowGroups, job.schema()), checksum, version));
+        finishedBytes += bytes;
+    }
+}
