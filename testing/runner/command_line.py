@@ -45,7 +45,7 @@ def build(run: SuiteRun, declarations: Declarations) -> None:
     """Leaves the launcher making its class-data archive, which only the jobs that use the launcher wait for."""
     run.say("Building.")
     with ThreadPoolExecutor() as threads:
-        environments = threads.map(project.python_for, discovery.python_test_files())
+        environments = threads.map(project.python_for, [*discovery.python_test_files(), discovery.FAULT_HARNESS])
         run.start([Job(LAUNCHER, declarations.needs_of(LAUNCHER), ["./hypercube", "--version"])])
         log = jobs.results_of(LAUNCHER) / "log"
         # Two Mavens must not write the same folders, and the launcher says this once its own has ended.
@@ -87,8 +87,7 @@ def summarise(outcomes: dict[str, Outcome]) -> int:
 
 def build_and_test(options: argparse.Namespace) -> int:
     declarations, cores = Declarations.read(), os.sched_getaffinity(0)
-    # A job that shared its cores would be recorded as needing only half of them.
-    scheduler = Scheduler(cores, options.memory, jobs.read_usage(jobs.RECORDED_USAGE), shares_cores=not options.record)
+    scheduler = Scheduler(cores, options.memory, jobs.read_usage(jobs.RECORDED_USAGE))
     run = SuiteRun(scheduler)
     shutil.rmtree(jobs.RESULTS, ignore_errors=True)
     jobs.RESULTS.mkdir()

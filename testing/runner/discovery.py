@@ -22,6 +22,7 @@ CONSOLE_OPTIONS = ("--disable-banner", "--disable-ansi-colors", "--include-class
 MEMBER = re.compile(r"\((\[engine:[^/]+]/\[class:([^/]+)]/\[[\w-]+:(\w+)[^/]*])\)$", re.MULTILINE)
 # Thread pools and local Sparks are sized by this, so a test does the same on every machine.
 APPARENT_CORES = 8
+FAULT_HARNESS = ROOT / "faults" / "run"
 
 # What selects each test or group of tests in a class or file, by a short name.
 Selectors = dict[str, list[str]]
@@ -114,9 +115,10 @@ def pytest_jobs(declarations: Declarations, file: Path) -> Iterator[Job]:
 
 
 def fault_jobs(declarations: Declarations, strict: bool) -> Iterator[Job]:
-    for run in runpy.run_path(str(ROOT / "faults" / "suite.py"))["RUNS"]:
+    harness = (project.python_for(FAULT_HARNESS), FAULT_HARNESS)
+    for run in runpy.run_path(str(FAULT_HARNESS.with_name("suite.py")))["RUNS"]:
         name = f"faults/{run}"
-        yield Job(name, declarations.needs_of(name), ["faults/run", "suite", run, *([] if strict else ["--lenient"])])
+        yield Job(name, declarations.needs_of(name), [*harness, "suite", run, *([] if strict else ["--lenient"])])
 
 
 def lint_jobs(declarations: Declarations) -> Iterator[Job]:

@@ -37,11 +37,12 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
     log, usage = results / "log", results / "usage.json"
     limits = ("--cores", *map(str, cores), f"--limit-seconds={limit_seconds}", f"--usage={usage}")
     shake = ["--shake"] if job.is_shaken else []
+    network = [] if job.needs.downloads else ["--own-network"]
     with log.open("w") as output, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         status = subprocess.run(
-            [project.python_with_tools(), SUPERVISOR, *limits, *shake, "--", *job.command],
+            [project.python_with_tools(), SUPERVISOR, *limits, *shake, *network, "--", *job.command],
             cwd=job.directory,
-            env={**os.environ, "TMPDIR": scratch, **quick_start.environment_of(job), **job.environment},
+            env=environment_of(job, scratch),
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -60,6 +61,13 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
         problem = f"It exited with status {status}" if status else "It ran no test"
         outcome.failures.append(f"{problem}. {LOG_FOLLOWS}\n{end_of(log)}")
     return outcome
+
+
+def environment_of(job: Job, scratch: str) -> dict[str, str]:
+    """JAVA_TOOL_OPTIONS reaches every JVM that the job starts. A JVM's own options override it."""
+    inherited = os.environ.get("JAVA_TOOL_OPTIONS", "")
+    java_options = [*quick_start.java_options_of(job), f"'-Djava.io.tmpdir={scratch}'", inherited]
+    return {**os.environ, "TMPDIR": scratch, "JAVA_TOOL_OPTIONS": " ".join(java_options), **job.environment}
 
 
 def add_report(outcome: Outcome, report: Path) -> None:

@@ -1,4 +1,6 @@
 import os
+import socket
+import subprocess
 import sys
 from pathlib import Path
 
@@ -13,10 +15,10 @@ PASSED = '<testcase name="good"/>'
 
 @pytest.fixture
 def run(tmp_path):
-    def outcome_of(script, limit_seconds=300, report=None):
+    def outcome_of(script, limit_seconds=300, report=None, **needs):
         if report is not None:
             (tmp_path / "TEST-example.xml").write_text(f"<testsuite>{report}</testsuite>")
-        job = Job("example", Needs(), ["sh", "-c", script], tmp_path, writes_reports=report is not None)
+        job = Job("example", Needs(**needs), ["sh", "-c", script], tmp_path, writes_reports=report is not None)
         return execute(job, [CORE], limit_seconds, tmp_path)
 
     return outcome_of
@@ -24,6 +26,20 @@ def run(tmp_path):
 
 def test_a_job_sees_only_its_cores(run):
     assert run(f"grep -Px 'Cpus_allowed_list:\\s+{CORE}' /proc/self/status").passed == 1
+
+
+def test_a_job_has_ports_of_its_own_unless_it_downloads(run):
+    if subprocess.run(["unshare", "--net", "true"]).returncode:
+        pytest.skip("This user cannot make a network namespace.")
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        address = taken.getsockname()
+        program = f"import socket; server = socket.create_server({address}); socket.create_connection({address})"
+        assert run(f'"{sys.executable}" -c "{program}"').passed == 1
+        assert "already in use" in run(f'"{sys.executable}" -c "{program}"', downloads=True).failures[0]
+
+
+def test_a_jvm_has_the_jobs_temporary_folder(run):
+    assert run('java -XshowSettings:properties -version 2>&1 | grep -F "java.io.tmpdir = $TMPDIR"').passed == 1
 
 
 def test_a_failed_command_shows_the_end_of_its_log(run):

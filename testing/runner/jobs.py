@@ -25,7 +25,7 @@ class Needs:
     memory_gib: float = 4
     parts: int | Literal["each"] = 1
     launcher: bool = False
-    shares_cores: bool = True
+    downloads: bool = False
     compiler_tier: Literal[1, 4] = 1
     class_archive: bool = False
     java_options: Sequence[str] = ()

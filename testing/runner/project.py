@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+CONSTRAINTS = ROOT / "testing" / "constraints.txt"
 MAVEN = ("mvn", "--batch-mode", "--quiet", "-Pfull")
 WRITE_CLASS_PATHS = ("dependency:build-classpath", "-Dmdep.outputFile=target/test.classpath")
 
@@ -67,12 +68,13 @@ def python_with_tools() -> Path:
 def python_with(requirements: Path) -> Path:
     environment = ROOT / "target" / "venvs" / relative(requirements.parent).replace("/", "-")
     python, installed = environment / "bin" / "python", environment / "requirements.txt"
+    wanted = requirements.read_text() + CONSTRAINTS.read_text()
     environment.mkdir(parents=True, exist_ok=True)
     with open(environment / "install.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not installed.exists() or installed.read_text() != requirements.read_text():
+        if not installed.exists() or installed.read_text() != wanted:
             subprocess.run([sys.executable, "-m", "venv", environment], check=True)
             install = ("-m", "pip", "install", "--quiet", "--disable-pip-version-check")
-            subprocess.run([python, *install, "pytest", "-r", requirements], check=True)
-            installed.write_text(requirements.read_text())
+            subprocess.run([python, *install, "pytest", "-r", requirements, "-c", CONSTRAINTS], check=True)
+            installed.write_text(wanted)
     return python

@@ -23,8 +23,8 @@ def archive_for(job: Job) -> Path:
     return results_of(archive_job_name(job)) / "classes.jsa"
 
 
-def environment_of(job: Job) -> dict[str, str]:
-    """Reaches every JVM that the job starts, executors and daemons too. A JVM's own options override these."""
+def java_options_of(job: Job) -> list[str]:
+    """For every JVM that the job starts, executors and daemons too."""
     options = []
     if job.needs.compiler_tier == 1:
         options += ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=256m", "-XX:MetaspaceSize=256m"]
@@ -32,8 +32,7 @@ def environment_of(job: Job) -> dict[str, str]:
         options.append(f"'-XX:SharedArchiveFile={archive_for(job)}'")
     if job.is_shaken:
         options += SHAKEN_JVM
-    inherited = os.environ.get("JAVA_TOOL_OPTIONS", "")
-    return {"JAVA_TOOL_OPTIONS": " ".join([*options, inherited])} if options else {}
+    return options
 
 
 def archive_jobs(jobs: list[Job]) -> list[Job]:

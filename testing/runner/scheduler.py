@@ -9,8 +9,6 @@ from runner.jobs import Job, Usage, is_build_step
 LAUNCHER = "build/launcher"
 # A new job starts early, in case it is a long one.
 UNRECORDED_SECONDS = 120
-# Two jobs may share cores if each was seen to use less than this fraction of its own.
-LIGHT_LOAD = 0.65
 
 
 @dataclass(frozen=True)
@@ -23,10 +21,7 @@ class Placement:
 class Scheduler:
     """Starts the longest job first. A shorter one passes it only if that is not expected to delay it."""
 
-    def __init__(
-        self, cores: Iterable[int], memory_gib: float, recorded: Mapping[str, Usage], shares_cores: bool = True
-    ) -> None:
-        self._shares_cores = shares_cores
+    def __init__(self, cores: Iterable[int], memory_gib: float, recorded: Mapping[str, Usage]) -> None:
         self._cores = frozenset(cores)
         self._memory_gib = memory_gib
         self._recorded = recorded
@@ -63,20 +58,10 @@ class Scheduler:
         """None if it does not fit. A job that needs more than the machine has runs alone."""
         if job.needs.launcher and any(other.job.name == LAUNCHER for other in beside):
             return []
-        loads = dict.fromkeys(sorted(self._cores), self._load(job))
-        for other in beside:
-            for core in other.cores:
-                loads[core] += self._load(other.job)
-        free = sorted((core for core in loads if loads[core] <= 1), key=lambda core: -loads[core])
+        free = sorted(self._cores.difference(*(other.cores for other in beside)))
         memory_gib = job.needs.memory_gib + sum(other.job.needs.memory_gib for other in beside)
         fits = job.needs.cores <= len(free) and memory_gib <= self._memory_gib
         return free[: job.needs.cores] if fits or not beside else []
-
-    def _load(self, job: Job) -> float:
-        """The part of each of its cores that is kept for it."""
-        used = self._recorded.get(job.recorded_name)
-        is_light = used and used.cpu_seconds < LIGHT_LOAD * used.seconds * min(job.needs.cores, len(self._cores))
-        return 0.5 if is_light and job.needs.shares_cores and self._shares_cores else 1
 
     def _delays(self, placement: Placement, blocked: Job) -> bool:
         return self._earliest_start(blocked, [*self._running, placement]) > self._earliest_start(blocked, self._running)

@@ -44,10 +44,9 @@ def test_a_wide_job_is_passed_only_by_one_that_does_not_delay_it():
     assert {name: start for name, (start, _) in starts.items()} == {"first": 0, "a": 0, "c": 40, "wide": 50, "b": 95}
 
 
-def test_only_jobs_that_mostly_wait_share_cores_and_only_in_pairs():
-    idle = [job(name, 10, busy=0.2) for name in "abc"]
-    starts = simulate(job("timed", 20, busy=0.2, shares_cores=False), *idle, cores=range(2))
-    assert {name: start for name, (start, _) in starts.items()} == {"timed": 0, "a": 20, "b": 20, "c": 30}
+def test_even_jobs_that_mostly_wait_share_no_core():
+    starts = simulate(job("a", 20, busy=0.2), job("b", 10, busy=0.2), cores=range(2))
+    assert {name: start for name, (start, _) in starts.items()} == {"a": 0, "b": 20}
 
 
 def test_a_user_of_the_launcher_waits_until_it_is_built():

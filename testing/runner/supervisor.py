@@ -7,10 +7,13 @@ their processor time is counted. It is a program of its own because Linux lets o
 import argparse
 import contextlib
 import ctypes
+import fcntl
 import json
 import os
 import resource
 import signal
+import socket
+import struct
 import sys
 import threading
 import time
@@ -19,6 +22,7 @@ from pathlib import Path
 import psutil
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
+CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
 SAMPLE_SECONDS = 2
 TIDY_SECONDS = 10
 SHAKER = Path(__file__).with_name("shaker.py")
@@ -82,12 +86,20 @@ def private_bytes(process: psutil.Process) -> int:
     return memory.rss - memory.shared
 
 
+def enter_own_network() -> None:
+    """Leaves the job only a loopback, whose ports no other job can take. Without root, it stays where it is."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        with socket.socket() as control:
+            fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser()
     parser.add_argument("--cores", type=int, nargs="+", required=True)
     parser.add_argument("--limit-seconds", type=float, required=True)
     parser.add_argument("--usage", type=Path, required=True)
     parser.add_argument("--shake", action="store_true")
+    parser.add_argument("--own-network", action="store_true")
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
 
@@ -96,6 +108,8 @@ def main() -> int:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1)
     os.sched_setaffinity(0, options.cores)
+    if options.own_network:
+        enter_own_network()
 
     began = time.monotonic()
     supervisor = Supervisor(options.command, options.shake)
