@@ -66,7 +66,7 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
 def environment_of(job: Job, scratch: str) -> dict[str, str]:
     """JAVA_TOOL_OPTIONS reaches every JVM that the job starts. A JVM's own options override it."""
     inherited = os.environ.get("JAVA_TOOL_OPTIONS", "")
-    java_options = [*quick_start.java_options_of(job), f"'-Djava.io.tmpdir={scratch}'", inherited]
+    java_options = [*quick_start.java_options_of(job), inherited, f"'-Djava.io.tmpdir={scratch}'"]
     return {**os.environ, "TMPDIR": scratch, "JAVA_TOOL_OPTIONS": " ".join(java_options), **job.environment}
 
 
