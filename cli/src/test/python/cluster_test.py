@@ -207,9 +207,13 @@ class FullRestarts(OnACluster):
 
 
 class CrashingQueries(OnACluster):
-    SLOW = "SELECT id + {} AS answer FROM range(1, 2, 1, 1) WHERE reflect('java.lang.Thread', 'sleep', 8000L) <> ''"
     # The optimiser works this out, on the gateway, and cannot know its size beforehand.
     HUNGRY = "SELECT reflect('java.nio.ByteBuffer', 'allocate', n) FROM VALUES (2000000000) AS t(n)"
+
+    def held(self, number):
+        """A query that waits until the pipe has a writer."""
+        waiting = f"reflect('scala.io.Source', 'fromFile', '{self.cluster.folder}/pipe', 'UTF-8')"
+        return f"SELECT id + {number} AS answer FROM range(1, 2, 1, 1) WHERE {waiting} <> ''"
 
     def send(self, sql, gateway):
         """The stock client's answer, or its error as text. It retries by itself while the gateway is away."""
@@ -223,20 +227,22 @@ class CrashingQueries(OnACluster):
         other, home = sorted(self.cluster.processes(role="gateway"), key=lambda gateway: gateway["leader"])
         other_start = started_at(other["pid"])
         threads = ThreadPoolExecutor()
-        stock = threads.submit(self.send, self.SLOW.format(1), home)
+        os.mkfifo(self.cluster.folder / "pipe")
+        stock = threads.submit(self.send, self.held(1), home)
         self.cluster.wait_until(lambda: self.cluster.running_queries(home) == 1)
-        ours = threads.submit(self.cluster.query, self.SLOW.format(2), home, other)
-        self.cluster.wait_until(lambda: stock.done() or self.cluster.running_queries(home) == 2)
+        ours = threads.submit(self.cluster.query, self.held(2), home, other)
+        self.cluster.wait_until(lambda: self.cluster.running_queries(home) == 2)
         culprit = threads.submit(self.send, self.HUNGRY, home)
         self.cluster.wait_until(lambda: not alive(home["pid"]))
+        self.addCleanup(os.close, os.open(self.cluster.folder / "pipe", os.O_RDWR))
 
         self.assertEqual(7, self.send("SELECT count(*) FROM range(7)", other))
         self.assertEqual([[3]], ours.result()["rows"])
 
         # A stock client gives up when it finds that its session is gone, and its user sends the query again.
         stock.result(), culprit.result()
-        self.assertEqual(2, self.send(self.SLOW.format(1), home))
-        self.assertEqual(2, self.send(self.SLOW.format(1), other))
+        self.assertEqual(2, self.send(self.held(1), home))
+        self.assertEqual(2, self.send(self.held(1), other))
         self.assertTrue(alive(other["pid"], other_start))
         (restarted,) = (one for one in self.cluster.processes(role="gateway") if one["machine"] == home["machine"])
         self.send(self.HUNGRY, home)

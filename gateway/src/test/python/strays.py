@@ -7,6 +7,7 @@ import concurrent.futures
 import json
 import os
 import pathlib
+import re
 import shutil
 import subprocess
 import sys
@@ -42,6 +43,10 @@ def connections(state, inside=()):
     return subprocess.check_output([*inside, "ss", "-Htno", "state", state, "( sport 15002 or dport 15002 )"], text=True)
 
 
+def page(name):
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{GATEWAY}:15003/{name}", timeout=2)
+
+
 class Machine:
     def __init__(self):
         (FOLDER / "gateway.properties").write_text(f"""
@@ -63,8 +68,7 @@ class Machine:
         self.inside = ["nsenter", "--net", "--target", str(self.process.pid)]
         wait_for(lambda: subprocess.run(["ip", "link", "show", "cable"], capture_output=True).stdout, "no cable")
         ip("link set cable master switch up")
-        page = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        wait_for(lambda: page.open(f"http://{GATEWAY}:15003/ready", timeout=2), "the gateway is not ready")
+        wait_for(lambda: page("ready"), "the gateway is not ready")
 
     def lose_power(self):
         ip("link delete cable")
@@ -94,6 +98,12 @@ def long_partition(machine):
     return lambda: ip("link set cable master switch") or machine
 
 
+def is_silent():
+    """Whether the client has sent nothing for 3 s, so that it has answered all that the query's start brought."""
+    line = subprocess.check_output(["ss", "-Hti", "state", "established", "dport", "15002"], text=True)
+    return min(map(int, re.findall(r"lastsnd:(\d+)", line)), default=0) >= 3000
+
+
 def stranded_by(loss, machine):
     # A connection of its own: the last client's is still backing off.
     spark = SparkSession(DefaultChannelBuilder(f"sc://{GATEWAY}:15002", [("grpc.use_local_subchannel_pool", 1)]))
@@ -108,7 +118,8 @@ def stranded_by(loss, machine):
             ended.set_result(error)
 
     threading.Thread(target=ask, daemon=True).start()
-    time.sleep(4)
+    wait_for(lambda: b"hypercube_queries_running 0" not in page("metrics").read(), "the query has not begun")
+    wait_for(is_silent, "the client goes on sending")
     mend = loss(machine)
     waiting = connections("established")
     assert waiting and "timer" not in waiting and not ended.done(), "the client would notice by itself"

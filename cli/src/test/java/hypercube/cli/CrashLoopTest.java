@@ -13,12 +13,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A real cluster in which one kind of process cannot live is never called ready, and {@code cluster up} says why. */
 @Tag("slow")
-@Execution(ExecutionMode.SAME_THREAD)
 class CrashLoopTest {
     @TempDir
     Path folder;

@@ -21,8 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Nights in the processes of two gateways over one store. No election tells a gateway that it has been deposed, so only the
@@ -30,7 +28,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  */
 @Tag("slow")
 @Timeout(900)
-@Execution(ExecutionMode.SAME_THREAD)
 class DetachedNightTest {
     @TempDir
     static Path home;

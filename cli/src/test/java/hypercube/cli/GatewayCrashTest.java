@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.MoreCollectors;
 import hypercube.cluster.report.HttpRequests;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,12 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** One of a real cluster's two gateways ends by its own fault, under the command line's clients. */
 @Tag("slow")
 class GatewayCrashTest {
-    private static final String SLOW =
-            "SELECT id + %d AS answer FROM range(1, 2, 1, 1) WHERE reflect('java.lang.Thread', 'sleep', 4000L) <> ''";
+    private static final String HELD = "SELECT id + %d AS answer FROM range(1, 2, 1, 1) WHERE %s";
 
     /** Spark evaluates this on the driver, where freeing a wild address is a segmentation fault. */
     private static final String FATAL =
-            "SELECT reflect('java.lang.Thread', 'sleep', 2000L), reflect('org.apache.spark.unsafe.Platform', 'freeMemory', 8L) FROM VALUES (1)";
+            "SELECT %s, reflect('org.apache.spark.unsafe.Platform', 'freeMemory', 8L) FROM VALUES (1)";
 
     private static final HttpRequests HTTP = new HttpRequests(Duration.ofMinutes(1), Map.of());
 
@@ -38,10 +36,14 @@ class GatewayCrashTest {
 
     private Terminal terminal;
     private JsonNode cluster;
+    private PipeGate gate;
+    private PipeGate fatalGate;
 
     @BeforeEach
     void up() throws Exception {
         terminal = new Terminal(folder);
+        gate = new PipeGate(folder);
+        fatalGate = new PipeGate(folder);
         cluster =
                 terminal.json("cluster", "up", "--machines=3", "--cores=2", "--memory=512m", "--set=gateway.memory=1g");
     }
@@ -49,16 +51,13 @@ class GatewayCrashTest {
     @AfterEach
     void down() throws Exception {
         terminal.json("cluster", "down");
+        gate.close();
+        fatalGate.close();
     }
 
     @Test
     void aDeadlockedGatewayIsUnreadyDumpsItsStateAndIsRestarted() throws Exception {
-        // The query waits until the pipe has a writer.
-        Path pipe = folder.resolve("pipe");
-        terminal.startProgram(List.of("mkfifo", pipe.toString())).end().with(0);
-        String held =
-                "SELECT id + 41 AS answer FROM range(1, 2, 1, 1) WHERE reflect('scala.io.Source', 'fromFile', '%s', 'UTF-8') <> ''"
-                        .formatted(pipe);
+        String held = HELD.formatted(41, gate.sql());
         var client = terminal.start("shell", "--format=csv");
         try (var script = client.process().outputWriter()) {
             script.write("CREATE TEMP VIEW v AS SELECT 7 AS n;\n%s;\nSELECT n FROM v;\n".formatted(held));
@@ -68,13 +67,11 @@ class GatewayCrashTest {
                 gateways(cluster).filter(GatewayCrashTest::runsAQuery).findAny().orElseThrow();
         DeadlockAgent.loadInto(busy.get("pid").asLong(), folder);
 
-        var writer = new RandomAccessFile(pipe.toFile(), "rw");
-        try (writer) {
-            client.await(() -> page(busy, "ready").equals("threads are deadlocked"));
-            assertEquals(
-                    List.of("answer", "42", "n", "7"),
-                    client.end().with(0).out().lines().toList());
-        }
+        gate.open();
+        client.await(() -> page(busy, "ready").equals("threads are deadlocked"));
+        assertEquals(
+                List.of("answer", "42", "n", "7"),
+                client.end().with(0).out().lines().toList());
 
         try (var logs = Files.list(Path.of(busy.get("dir").asText()).resolveSibling("logs"))) {
             String dump = Files.readString(logs.filter(file -> file.toString().contains("gateway-stall-"))
@@ -91,15 +88,22 @@ class GatewayCrashTest {
     void aFatalQueryOfANightCausesTwoCrashesAndTheOthersAreAnswered() throws Exception {
         terminal.write("t.csv", "id\n1\n");
         terminal.json("load", "t=t.csv");
-        terminal.write("batch/fatal.sql", FATAL);
+        String fatal = FATAL.formatted(fatalGate.sql());
+        terminal.write("batch/fatal.sql", fatal);
         for (int query = 1; query <= 2; query++) {
-            terminal.write("batch/slow" + query + ".sql", SLOW.formatted(query));
+            terminal.write("batch/slow" + query + ".sql", HELD.formatted(query, gate.sql()));
         }
 
         // Reduction would have the query optimised, and so crash, before any other has begun.
-        JsonNode night = terminal.run("night", "batch", "--out", "out", "--no-reduce", "--json")
-                .with(1)
-                .json();
+        var client = terminal.start("night", "batch", "--out", "out", "--no-reduce", "--json");
+        client.await(() -> gate.arrivals() == 2 && fatalGate.arrivals() == 1);
+        fatalGate.open();
+        client.await(() -> gateways(cluster)
+                .anyMatch(
+                        gateway -> ProcessHandle.of(gateway.get("pid").asLong()).isEmpty()));
+        gate.open();
+
+        JsonNode night = client.end().with(1).json();
         var outcomes = new HashMap<String, String>();
         night.get("queries")
                 .forEach(query -> outcomes.put(
@@ -108,7 +112,7 @@ class GatewayCrashTest {
         assertEquals(Map.of("fatal", "QUERY_QUARANTINED", "slow1", "complete", "slow2", "complete"), outcomes);
         assertTrue(night.toString().contains("QUERY_SUSPECTED"), "No query was a suspect");
 
-        assertTrue(terminal.run("query", FATAL).with(1).err().contains("met a fatal error of the JVM"));
+        assertTrue(terminal.run("query", fatal).with(1).err().contains("met a fatal error of the JVM"));
         terminal.json("cluster", "status", "--wait");
         for (JsonNode gateway : gateways(cluster).toList()) {
             try (var files = Files.list(Path.of(gateway.get("dir").asText()).getParent())) {

@@ -29,12 +29,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The active gateway of a real cluster, its standby, and three executors. */
 @Tag("slow")
-@Execution(ExecutionMode.SAME_THREAD)
 class GatewaysTest {
     private static final String ENDLESS = "SELECT sum(hash(id)) FROM range(1000000000000000)";
     private static final HttpRequests HTTP = new HttpRequests(Duration.ofMinutes(1), Map.of());

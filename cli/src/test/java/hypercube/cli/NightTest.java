@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,19 +25,31 @@ import org.junit.jupiter.api.io.TempDir;
 class NightTest {
     private static final int QUERIES = 60;
 
+    /** This query waits at the gate, so no night can end before its fault has struck. */
+    private static final int HELD = 1;
+
     private Terminal terminal;
+    private PipeGate gate;
 
     @BeforeEach
-    void writeBatch(@TempDir Path folder) throws IOException {
+    void writeBatch(@TempDir Path folder) throws Exception {
         terminal = new Terminal(folder);
+        gate = new PipeGate(folder);
         var ring = new StringBuilder("src,dst\n");
         IntStream.range(0, 99).forEach(node -> ring.append(node + "," + (node / 3 * 3 + (node + 1) % 3) + "\n"));
         terminal.write("edges/ring.csv", ring.toString());
         for (int number = 0; number < QUERIES; number++) {
+            String waiting =
+                    number == HELD ? " UNION ALL SELECT id FROM range(0, 1, 1, 1) WHERE NOT " + gate.sql() : "";
             terminal.write("batch/" + name(number) + ".sql", """
                     SELECT a.src FROM edges a JOIN edges b ON b.src = a.dst JOIN edges c ON c.src = b.dst
-                    WHERE c.dst = a.src AND a.src < """ + number);
+                    WHERE c.dst = a.src AND a.src < """ + number + waiting);
         }
+    }
+
+    @AfterEach
+    void closeGate() throws IOException {
+        gate.close();
     }
 
     @Test
@@ -47,7 +60,8 @@ class NightTest {
         night.await(() -> published().size() >= 5);
         terminal.killNight(night, "out");
         var before = published();
-        assertTrue(before.size() < QUERIES, "The kill came too late.");
+        assertFalse(before.containsKey(name(HELD)), "The kill came too late.");
+        gate.open();
         assertEquals("failed", terminal.read("out/night.json").get("status").asText());
         assertEquals(
                 "CANCELLED", terminal.read("out/night.json").at("/error/code").asText());
@@ -99,13 +113,13 @@ class NightTest {
             terminal.json("load", "edges=edges", "--connect", gateways);
 
             var night = terminal.start("night", "batch", "--out", "out", "--connect", gateways, "--json");
-            night.await(() ->
-                    !published().isEmpty() && terminal.read("out/night.json").findValue("gateway") != null);
+            night.await(() -> !published().isEmpty() && gate.arrivals() > 0 && logShowsTheHeldQuery());
             var first = terminal.read("out/night.json").findValue("gateway").asText();
             var frozen = gatewayAt(first, cluster).get("pid").asText();
             terminal.startProgram(List.of("kill", "-STOP", frozen)).end().with(0);
             var before = published();
             terminal.json("load", "--append", "edges=edges", "--connect", gateways);
+            gate.open();
 
             var summary = night.end().with(0).json();
             assertTrue(summary.findValuesAsText("code").contains("GATEWAY_UNAVAILABLE"), "The freeze came too late.");
@@ -124,6 +138,14 @@ class NightTest {
         } finally {
             terminal.json("cluster", "down");
         }
+    }
+
+    /** The next gateway learns from the log which runs were cut short, and the log is saved only now and then. */
+    private boolean logShowsTheHeldQuery() throws IOException {
+        return terminal.read("out/night.json")
+                .get("queries")
+                .valueStream()
+                .anyMatch(query -> query.get("name").asText().equals(name(HELD)) && query.findValue("gateway") != null);
     }
 
     private void assertExact(Map<String, JsonNode> publishedEarlier) throws IOException {

@@ -15,14 +15,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** On a real cluster, a client that is stopped or killed takes its queries' work and scratch files along. */
 @Tag("slow")
-@Execution(ExecutionMode.SAME_THREAD)
 class StoppedClientTest {
     /** Only a guard against hanging. Each query would run for hours. */
     private static final Duration LIMIT = Duration.ofMinutes(1);

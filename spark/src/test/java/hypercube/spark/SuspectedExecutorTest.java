@@ -1,11 +1,8 @@
 package hypercube.spark;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.apache.spark.util.Utils$;
 import org.junit.jupiter.api.AfterEach;
@@ -17,8 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** After a failed fetch, Spark forgets a living executor's block manager until that executor's next heartbeat. */
 @Tag("slow")
 class SuspectedExecutorTest {
-    private static final Duration TIME_TO_DELETE = Duration.ofSeconds(5);
-
     /** The worker runs in this JVM, which remembers the folder of any earlier Spark. */
     @BeforeEach
     @AfterEach
@@ -38,8 +33,8 @@ class SuspectedExecutorTest {
                 assertFalse(ScratchFiles.in(scratch).isEmpty());
                 spark.sparkContext().env().blockManager().master().removeExecutor("0");
             }
-            Thread.sleep(TIME_TO_DELETE.toMillis());
-            assertEquals(List.of(), ScratchFiles.in(scratch), "The query's files");
+            Eventually.holds(
+                    "the query's files are gone", () -> ScratchFiles.in(scratch).isEmpty());
         }
     }
 }
