@@ -22,6 +22,7 @@ A successor changes nothing before a majority has promised it a higher epoch. Tw
 - **Own threads for the questions.** HDFS's channels to the journals run one call at a time, so questions to a dead journal would pile up in front of its edits. Each journal has one question under way, and later callers share the next.
 - **It must exit.** A NameNode that only refused would never write again, and so never die, while its controller might keep it elected. It exits on the same terms as for a write.
 - **Seen is not saved.** A reader could see another's change before it was journalled. The store followed such a read with a write, but after a failover that write is retried on the successor and proves nothing. `DurableReplies` now holds the reply, without holding a handler or the lock.
+- **DataNodes.** We first confirmed only the calls of clients, and [that lost a load](bug-deposed-namenode-deletes-blocks.md). That entry lists all that a deposed NameNode can say.
 - **Safe mode.** The question writes nothing, so a leader in safe mode can be read again. `catchUp` does nothing on our HDFS, which also saves each query a journalled write. It stays for other HDFSs and for local disks.
 - **Upgrades.** Nothing on disk or on the wire changes. A new gateway trusts an old NameNode, so the NameNodes' machines are restarted first.
 - A subclass of `NameNode` needs its own `@Metrics`, or it dies with a `NullPointerException` as it starts.

@@ -22,18 +22,23 @@ import org.apache.hadoop.util.StringUtils;
  * <p>HDFS's own learns that it is deposed only when it next writes to the journals, and answers from its memory until
  * then. This one has the journals confirm its {@link LeaderTerm} after each call arrives, and holds the reply until what
  * the call saw is journalled. Writes need both too, since one that finds nothing to change journals nothing.
+ * {@link ConfirmingRpcServer} does the same for what it tells DataNodes.
  *
  * <p>The class is in HDFS's package because there is no public way to the edit log's journals.
  */
 @Metrics(name = "NameNode", context = "dfs")
 public final class ConfirmingNameNode extends NameNode {
+    /** It has no initial value, since the constructor of NameNode sets it. */
+    private ConfirmingContext context;
+
     ConfirmingNameNode(Configuration settings) throws IOException {
         super(withSynchronousLog(settings));
     }
 
     /**
      * HDFS's asynchronous log numbers a change before it writes it. A flush in between, such as {@link DurableReplies}
-     * asks for, counts that change as journalled. See journal/bug-edit-acknowledged-unjournalled.md.
+     * asks for, counts that change as journalled. The retry cache also tells a repeated call that the change has
+     * succeeded. See journal/bug-edit-acknowledged-unjournalled.md and bug-repeated-rename-is-acknowledged-unsaved.md.
      */
     private static Configuration withSynchronousLog(Configuration settings) {
         var own = new HdfsConfiguration(settings);
@@ -53,11 +58,17 @@ public final class ConfirmingNameNode extends NameNode {
 
     @Override
     protected HAContext createHAContext() {
-        return new ConfirmingContext();
+        context = new ConfirmingContext();
+        return context;
+    }
+
+    @Override
+    protected NameNodeRpcServer createRpcServer(Configuration settings) throws IOException {
+        return new ConfirmingRpcServer(settings, this, context);
     }
 
     /** It holds all the state, since calls arrive before the NameNode's constructor has returned. */
-    private final class ConfirmingContext extends NameNodeHAContext {
+    final class ConfirmingContext extends NameNodeHAContext {
         private final ThreadLocal<Server.Call> lastConfirmed = new ThreadLocal<>();
         private final DurableReplies replies = new DurableReplies();
 
@@ -105,10 +116,16 @@ public final class ConfirmingNameNode extends NameNode {
                 confirmLead();
                 lastConfirmed.set(call);
             }
-            replies.holdUntilJournalled(call, namesystem.getEditLog());
+            holdReply();
         }
 
-        private void confirmLead() throws StandbyException {
+        /** The reply to this thread's call waits until every change so far is journalled. */
+        void holdReply() {
+            replies.holdUntilJournalled(Server.getCurCall().get(), namesystem.getEditLog());
+        }
+
+        /** Returns only if there was no successor when it was called. */
+        void confirmLead() throws StandbyException {
             var asked = termAfterTakeover();
             if (asked != null && asked.confirm()) {
                 return;

@@ -1,82 +1,35 @@
 package org.apache.hadoop.hdfs.server.namenode;
 
-import static org.apache.hadoop.hdfs.InProcessHdfs.ANY_PORT;
 import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.ReservedPorts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
-import java.net.URI;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
-import org.apache.commons.io.FileUtils;
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSClient;
-import org.apache.hadoop.hdfs.HdfsConfiguration;
-import org.apache.hadoop.hdfs.InProcessHdfs;
+import org.apache.commons.lang3.function.FailableConsumer;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.hdfs.NameNodeProxies;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
-import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
-import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
+import org.apache.hadoop.ipc.Client;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.ExitUtil;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Three journals and two NameNodes run in this process. The client begins at the first, which leads. */
+/** What a NameNode tells its clients. */
 @Tag("slow")
-class ConfirmingNameNodeTest {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    @TempDir
-    Path folder;
-
-    private final List<JournalNode> journals = new ArrayList<>();
-    private final List<Integer> ports = new ArrayList<>();
-    private NameNode first;
-    private NameNode second;
-    private DFSClient client;
-
-    @BeforeEach
-    void start() throws Exception {
-        InProcessHdfs.prepare();
-        ExitUtil.disableSystemExit();
-        ExitUtil.resetFirstExitException();
-        while (ports.size() < 4) {
-            ports.add(ReservedPorts.take());
-        }
-        for (int i = 0; i < 3; i++) {
-            startJournal("journal" + i);
-        }
-        NameNode.format(settings("first"));
-        FileUtils.copyDirectory(
-                folder.resolve("first").toFile(), folder.resolve("second").toFile());
-        first = new ConfirmingNameNode(settings("first"));
-        second = new ConfirmingNameNode(settings("second"));
-        first.transitionToActive();
-        client = new DFSClient(URI.create("hdfs://pair"), settings("first"));
-        client.mkdirs("/old", null, true);
-    }
-
+class ConfirmingNameNodeTest extends NameNodePair {
     @Test
     void aDeposedNameNodeListsNothingAndExits() throws Exception {
         deposeTheFirstAndMake("/old/new");
@@ -144,80 +97,62 @@ class ConfirmingNameNodeTest {
         assertFalse(client.exists("/old"), "the acknowledged change is lost");
     }
 
+    @Test
+    void aRepeatedRenameIsNotAnsweredBeforeItIsJournalled() throws Exception {
+        repeatWhileTheJournalsStall(namenode -> namenode.rename2("/old", "/new", Options.Rename.NONE));
+        assertTrue(client.exists("/new"));
+    }
+
+    @Test
+    void norIsARepeatedDelete() throws Exception {
+        repeatWhileTheJournalsStall(namenode -> assertTrue(namenode.delete("/old", true)));
+        assertFalse(client.exists("/old"));
+    }
+
+    /** Both copies of the call are confirmed before either changes anything. One then waits in the retry cache. */
+    private void repeatWhileTheJournalsStall(FailableConsumer<ClientProtocol, IOException> change) throws Exception {
+        var files = first.getNamesystem();
+        var resumed = new CompletableFuture<Void>();
+        var replies = new ArrayList<Future<?>>();
+        int callId = Client.nextCallId();
+        try {
+            stallWrites(files.getEditLog(), resumed);
+            files.writeLock();
+            try {
+                replies.add(inBackground(() -> send(change, callId, 0)));
+                replies.add(inBackground(() -> send(change, callId, 1)));
+                var cache = files.getRetryCache().getMetricsForTests();
+                await("the repetition", PATIENCE, () -> cache.getCacheHit() > 0);
+            } finally {
+                files.writeUnlock();
+            }
+            for (var reply : replies) {
+                assertThrows(TimeoutException.class, () -> reply.get(1, TimeUnit.SECONDS));
+            }
+        } finally {
+            resumed.complete(null);
+        }
+        for (var reply : replies) {
+            reply.get();
+        }
+    }
+
+    /** A user of its own gives the call a connection of its own, as a client's repetition has. */
+    private Void send(FailableConsumer<ClientProtocol, IOException> change, int callId, int repetition)
+            throws IOException {
+        var user = UserGroupInformation.createRemoteUser(
+                UserGroupInformation.getCurrentUser().getUserName());
+        var namenode = NameNodeProxies.createNonHAProxy(
+                        settings("first"), first.getNameNodeAddress(), ClientProtocol.class, user, false)
+                .getProxy();
+        Client.setCallIdAndRetryCount(callId, repetition, null);
+        change.accept(namenode);
+        return null;
+    }
+
     private static boolean isAwaited(Object monitor) {
         return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
                 .map(ThreadInfo::getLockInfo)
                 .anyMatch(lock -> lock != null && lock.getIdentityHashCode() == System.identityHashCode(monitor));
-    }
-
-    private void deposeTheFirstAndMake(String path) throws IOException {
-        second.transitionToActive();
-        try (var other = new DFSClient(second.getNameNodeAddress(), settings("second"))) {
-            other.mkdirs(path, null, true);
-        }
-        assertTrue(first.isActiveState(), "it does not know that it is deposed");
-    }
-
-    private static void stallWrites(FSEditLog log, CompletableFuture<Void> until) throws IllegalAccessException {
-        for (var writer : log.getJournalSet().getJournalManagers()) {
-            if (writer instanceof QuorumJournalManager) {
-                var channels = FieldUtils.readField(FieldUtils.readField(writer, "loggers", true), "loggers", true);
-                for (var channel : (List<?>) channels) {
-                    ((Executor) FieldUtils.readField(channel, "singleThreadExecutor", true)).execute(until::join);
-                }
-            }
-        }
-    }
-
-    private static <T> Future<T> inBackground(Callable<T> work) {
-        var task = new FutureTask<>(work);
-        new Thread(task).start();
-        return task;
-    }
-
-    private void startJournal(String name) throws IOException {
-        var settings = new HdfsConfiguration();
-        settings.set("dfs.journalnode.edits.dir", folder.resolve(name).toString());
-        settings.set("dfs.journalnode.rpc-address", ANY_PORT);
-        settings.set("dfs.journalnode.http-address", ANY_PORT);
-        settings.set("dfs.journalnode.http-bind-host", "127.0.0.1");
-        settings.setBoolean("dfs.journalnode.enable.sync", false);
-        var journal = new JournalNode();
-        journal.setConf(settings);
-        journal.start();
-        journals.add(journal);
-    }
-
-    private Configuration settings(String namenode) {
-        var quorum = journals.stream()
-                .map(journal -> "127.0.0.1:" + journal.getBoundIpcAddress().getPort())
-                .collect(Collectors.joining(";"));
-        var settings = new HdfsConfiguration();
-        settings.set("fs.defaultFS", "hdfs://pair");
-        settings.set("dfs.nameservices", "pair");
-        settings.set("dfs.ha.namenodes.pair", "first,second");
-        settings.set("dfs.ha.namenode.id", namenode);
-        var free = ports.iterator();
-        for (var name : List.of("first", "second")) {
-            settings.set("dfs.namenode.rpc-address.pair." + name, "127.0.0.1:" + free.next());
-            settings.set("dfs.namenode.http-address.pair." + name, "127.0.0.1:" + free.next());
-        }
-        settings.set("dfs.namenode.shared.edits.dir", "qjournal://" + quorum + "/pair");
-        settings.set("dfs.namenode.name.dir", folder.resolve(namenode).toUri().toString());
-        settings.set(
-                "dfs.client.failover.proxy.provider.pair",
-                "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
-        return settings;
-    }
-
-    @AfterEach
-    void stop() throws IOException {
-        client.close();
-        for (var namenode : List.of(first, second)) {
-            // A deposed one could not finish its segment of the log.
-            namenode.getNamesystem().getEditLog().abortCurrentLogSegment();
-            namenode.stop();
-        }
-        journals.forEach(journal -> journal.stop(0));
     }
 }
