@@ -25,6 +25,10 @@ public final class HdfsSettings {
 
     static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
 
+    /** The class is given by name, since only HDFS's own daemons can load it. */
+    private static final String SYNCING_DATASET =
+            "org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset$Factory";
+
     private final NodeContext context;
     private final ClusterSpec spec;
     private final Duration patience;
@@ -89,7 +93,7 @@ public final class HdfsSettings {
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 .set(StoreDisk.NEVER_STALE_PREFIX + SERVICE, true)
-                // The journals' epochs shut a deposed NameNode out, and ConfirmingNameNode extends that to reads.
+                // The journals' epochs shut a deposed NameNode out, and ConfirmingNameNode extends that to replies.
                 .set("dfs.ha.fencing.methods", "shell(true)");
         for (var namenode : namenodes) {
             var suffix = SERVICE + "." + id(namenode);
@@ -134,6 +138,7 @@ public final class HdfsSettings {
         settings.set("dfs.replication", 3)
                 .set("dfs.namenode.replication.min", 2)
                 .set("dfs.datanode.synconclose", true)
+                .set("dfs.datanode.fsdataset.factory", SYNCING_DATASET)
                 .set("dfs.client.block.write.replace-datanode-on-failure.best-effort", true)
                 .set("dfs.client.block.write.replace-datanode-on-failure.min-replication", 2)
                 .set("dfs.client.block.write.retries", 6)

@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Makes files survive a power loss, where the program that wrote them has not. */
-final class FileSync {
+public final class FileSync {
     private FileSync() {}
 
-    static void one(Path fileOrFolder) throws IOException {
+    public static void one(Path fileOrFolder) throws IOException {
         try (var channel = FileChannel.open(fileOrFolder)) {
             channel.force(true);
         }

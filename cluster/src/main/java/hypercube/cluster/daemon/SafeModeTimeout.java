@@ -19,7 +19,7 @@ final class SafeModeTimeout {
         this.context = context;
     }
 
-    /** HDFS refuses to leave if DataNodes hold blocks newer than its log, which would mean that the log lost them. */
+    /** HDFS does not check here for blocks that are newer than its log, since every NameNode starts as a standby. */
     void stillOn(int liveDatanodes) throws IOException {
         if (liveDatanodes != datanodes || liveDatanodes < 2) {
             datanodes = liveDatanodes;

@@ -3,6 +3,7 @@ package hypercube.cluster.config;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_BLOCKREPORT_INTERVAL_MSEC_KEY;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_HA_ZKFC_NN_HTTP_TIMEOUT_KEY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.DaemonRole;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +28,12 @@ class HdfsSettingsTest {
     @Test
     void aDataNodeOfASmallClusterListsItsCopiesEveryMinute() throws IOException {
         assertEquals(60_000, settingsOf(DaemonRole.DATANODE).getDouble(DFS_BLOCKREPORT_INTERVAL_MSEC_KEY, 0), 5000);
+    }
+
+    @Test
+    void aDataNodeSyncsWhatItRecovers() throws IOException {
+        assertInstanceOf(
+                SyncingDataset.Factory.class, FsDatasetSpi.Factory.getFactory(settingsOf(DaemonRole.DATANODE)));
     }
 
     private Configuration settingsOf(DaemonRole role) throws IOException {

@@ -1,0 +1,64 @@
+package org.apache.hadoop.hdfs.server.datanode.fsdataset.impl;
+
+import hypercube.cluster.daemon.FileSync;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.DataStorage;
+import org.apache.hadoop.hdfs.server.datanode.Replica;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
+
+/**
+ * A DataNode's storage that also syncs a copy which a recovery finishes.
+ *
+ * <p>A recovery gives the copy a new generation stamp and moves it among the finished ones, by renaming its files.
+ * HDFS syncs none of that, whatever {@code synconclose} says. After a loss of power each copy would have the old stamp
+ * again, and the NameNode would accept none.
+ *
+ * <p>The class is in HDFS's package because the storage that it extends is not public.
+ */
+public final class SyncingDataset extends FsDatasetImpl {
+    /** For {@code dfs.datanode.fsdataset.factory}. */
+    public static final class Factory extends FsDatasetSpi.Factory<SyncingDataset> {
+        @Override
+        public SyncingDataset newInstance(DataNode datanode, DataStorage storage, Configuration settings)
+                throws IOException {
+            return new SyncingDataset(datanode, storage, settings);
+        }
+    }
+
+    private SyncingDataset(DataNode datanode, DataStorage storage, Configuration settings) throws IOException {
+        super(datanode, storage, settings);
+    }
+
+    /** A writer's connection broke while it closed the block. */
+    @Override
+    public Replica recoverClose(ExtendedBlock block, long newStamp, long length) throws IOException {
+        var copy = super.recoverClose(block, newStamp, length);
+        sync(block.getBlockPoolId(), block.getBlockId());
+        return copy;
+    }
+
+    /** The NameNode closes a file whose writer is gone, or truncates one within a block. */
+    @Override
+    public Replica updateReplicaUnderRecovery(ExtendedBlock block, long newStamp, long newBlockId, long length)
+            throws IOException {
+        var copy = super.updateReplicaUnderRecovery(block, newStamp, newBlockId, length);
+        sync(block.getBlockPoolId(), newBlockId);
+        return copy;
+    }
+
+    /** A finished copy lies in {@code finalized/subdirX/subdirY}, and the last two may be new. */
+    private void sync(String pool, long blockId) throws IOException {
+        var copy = getReplicaInfo(pool, blockId);
+        var data = Path.of(copy.getBlockURI());
+        var folder = data.getParent();
+        var above = folder.getParent();
+        for (var path : List.of(data, Path.of(copy.getMetadataURI()), folder, above, above.getParent())) {
+            FileSync.one(path);
+        }
+    }
+}
