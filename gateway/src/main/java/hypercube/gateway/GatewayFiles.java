@@ -5,6 +5,7 @@ import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.disk.FolderSync;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.VerifiedOutput;
+import hypercube.store.disk.VerifiedRename;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -20,7 +21,6 @@ import org.apache.hadoop.fs.FSDataOutputStreamBuilder;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Options.CreateFileOptionKeys;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
@@ -51,7 +51,7 @@ public final class GatewayFiles {
 
     /** Atomic, and fails if the target exists. Hadoop's plain rename would move the source into it instead. */
     public static void rename(Path source, Path target) throws IOException {
-        FileUtil.rename(of(target), source, target, Rename.NONE);
+        VerifiedRename.rename(of(target), source, target, Rename.NONE);
     }
 
     /** Makes the names in a folder, and the way to it, outlast a power cut. HDFS has logged them by the time it answers. */
@@ -128,7 +128,7 @@ public final class GatewayFiles {
         }
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
-        FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
+        VerifiedRename.rename(of(file), draft, file, Rename.OVERWRITE);
         syncFolders(file.getParent());
     }
 

@@ -4,6 +4,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.result.ResultPublisher;
+import hypercube.store.disk.VerifiedRename;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 
@@ -79,7 +79,7 @@ final class EpochFence {
         try {
             GatewayFiles.write(draft, text.getBytes(StandardCharsets.UTF_8));
             moveThroughToken(
-                    draft, file, (passing, target) -> FileUtil.rename(disk, passing, target, Rename.OVERWRITE));
+                    draft, file, (passing, target) -> VerifiedRename.rename(disk, passing, target, Rename.OVERWRITE));
         } catch (IOException | RuntimeException failed) {
             disk.delete(draft, false);
             throw failed;

@@ -99,7 +99,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     @Override
     public boolean renameIfAbsent(String from, String to) throws IOException {
         try {
-            hdfs().rename(path(from), path(to), Options.Rename.NONE);
+            VerifiedRename.rename(hdfs(), path(from), path(to), Options.Rename.NONE);
             return true;
         } catch (FileAlreadyExistsException taken) {
             return false;
@@ -109,7 +109,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     @Override
     public boolean renameFolder(String from, String to) throws IOException {
         try {
-            hdfs().rename(path(from), path(to), Options.Rename.OVERWRITE);
+            VerifiedRename.rename(hdfs(), path(from), path(to), Options.Rename.OVERWRITE);
             return true;
         } catch (IOException failure) {
             if (exists(from) && !list(to).isEmpty()) {
@@ -133,7 +133,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
      */
     @Override
     public void catchUp(String folder) throws IOException {
-        if (hdfs().getConf().getBoolean(NEVER_STALE_PREFIX + hdfs().getUri().getHost(), false)) {
+        if (isNeverStale(hdfs())) {
             return;
         }
         long deadline = System.nanoTime() + LONGEST_FAILOVER.toNanos();
@@ -154,6 +154,11 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
                 pause();
             }
         }
+    }
+
+    /** Whether this is our own cluster's HDFS. */
+    static boolean isNeverStale(DistributedFileSystem hdfs) {
+        return hdfs.getConf().getBoolean(NEVER_STALE_PREFIX + hdfs.getUri().getHost(), false);
     }
 
     private static void pause() throws InterruptedIOException {

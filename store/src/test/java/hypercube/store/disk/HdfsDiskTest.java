@@ -2,6 +2,7 @@ package hypercube.store.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.version.VersionHistory;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Options.Rename;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.MiniDFSNNTopology;
 import org.apache.hadoop.hdfs.server.namenode.NameNodeAdapter;
@@ -59,6 +62,30 @@ class HdfsDiskTest {
             NameNodeAdapter.enterSafeMode(hdfs.getNameNode(), true);
             assertEquals(1, new VersionHistory(disk).latest());
         }
+    }
+
+    @Test
+    void aRenameThatAFailoverTookBackFails() throws IOException {
+        try (MiniDFSCluster hdfs = builder().build()) {
+            var settings = new Configuration();
+            settings.set("fs.hdfs.impl", ForgetsRenames.class.getName());
+            settings.setBoolean("fs.hdfs.impl.disable.cache", true);
+            StoreDisk disk = StoreDisk.at(hdfs.getURI() + "/store", settings);
+            disk.touch("drafts/1");
+            disk.makeFolder("versions");
+            assertThrows(IOException.class, () -> disk.renameIfAbsent("drafts/1", "versions/1"));
+            assertThrows(IOException.class, () -> disk.renameFolder("drafts", "versions"));
+
+            StoreDisk sound = StoreDisk.at(hdfs.getURI() + "/store", new Configuration());
+            assertTrue(sound.renameIfAbsent("drafts/1", "versions/1"));
+        }
+    }
+
+    /** A client sees this if a NameNode answers a rename and dies before the journals have it. */
+    static final class ForgetsRenames extends DistributedFileSystem {
+        @Override
+        @SuppressWarnings("deprecation")
+        public void rename(org.apache.hadoop.fs.Path source, org.apache.hadoop.fs.Path target, Rename... options) {}
     }
 
     /** Its NameNode knows of version 1, and the other has published version 2. */
