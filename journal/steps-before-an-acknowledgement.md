@@ -53,3 +53,4 @@ ZooKeeper holds none of these. It only elects a NameNode and a master, and a wro
 - HDFS's refusal to leave safe mode over blocks that are newer than its log never applies here. It counts them only in a NameNode that is not a standby, and each starts as one.
   So if a cold start loses the end of the log, the blocks that it named are deleted.
 - A journal starts a new segment every minute, and keeps up to 10,000. Keeping fewer would shorten an empty journal's return, but a NameNode with an old image needs them all, so we left that.
+- A journal that runs but stays behind asks for a new segment each time that its supervisor looks. That costs segments, and loses nothing.
