@@ -17,6 +17,6 @@ An HDFS that is not ours has the asynchronous log by default. There `VerifiedRen
 or the check asks the successor. The store, results and the gateway's own files all rename through it.
 
 **Test.** `ConfirmingNameNodeTest.aRepeatedRenameIsNotAnsweredBeforeItIsJournalled` and `norIsARepeatedDelete` hold both copies of the call at the lock, and stall the journals. Both fail with the asynchronous log.
-`HdfsDiskTest.aRenameThatAFailoverTookBackFails` covers the other HDFS. `faults/run unsaved` draws the fault under load.
+`HdfsDiskTest.aRenameThatAFailoverTookBackFails` covers the other HDFS. `faults/run unsaved` draws the fault under load, but has not been run without the fix.
 
 **Cost.** Nothing more on our own cluster. Two more calls for each rename on another HDFS.

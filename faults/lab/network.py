@@ -8,6 +8,7 @@ import socket
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable, Iterator, Sequence
 
 from lab.system import observe, run
 
@@ -41,20 +42,26 @@ class Bridge:
     def inside(self, name):
         return [] if name == CLIENTS else ["nsenter", f"--net=/run/netns/{name}"]
 
-    @contextlib.contextmanager
     def watching(self, links, match="", verdict=""):
         """Applies an nftables rule to each (sender, receiver). Yields a function that totals "packets" or "bytes"."""
+        return self.watching_any(links, [match], verdict)
+
+    @contextlib.contextmanager
+    def watching_any(
+        self, links: Sequence[tuple[str, str]], matches: Sequence[str], verdict: str
+    ) -> Iterator[Callable[[str], int]]:
+        """As `watching`, with a rule for each match."""
         table = f"fault{time.monotonic_ns()}"
         receivers = {receiver for _, receiver in links}
         for receiver in receivers:
             senders = ", ".join(self.addresses[sender] for sender, to in links if to == receiver)
-            rule = f"ip saddr {{ {senders} }} {match} counter {verdict}"
-            chain = f"chain arriving {{ type filter hook input priority 0; {rule}; }}"
+            rules = "; ".join(f"ip saddr {{ {senders} }} {match} counter {verdict}" for match in matches)
+            chain = f"chain arriving {{ type filter hook input priority 0; {rules}; }}"
             run(*self.inside(receiver), "nft", "-f", "-", stdin=f"table ip {table} {{\n{chain}\n}}\n")
 
         def total(unit):
             listings = (run(*self.inside(receiver), "nft", "list", "table", "ip", table) for receiver in receivers)
-            return sum(int(re.search(rf"{unit} (\d+)", listing)[1]) for listing in listings)
+            return sum(int(count) for listing in listings for count in re.findall(rf"{unit} (\d+)", listing))
 
         try:
             yield total
