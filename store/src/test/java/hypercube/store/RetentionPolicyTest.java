@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.version.VersionPin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -60,15 +62,27 @@ class RetentionPolicyTest {
                         .number());
     }
 
+    /** The expirer's clock stands at four seconds after the pin. {@code LeasesTest} shows that renewals come in time. */
     @Test
-    void aHoldIsRenewedAndANamedOneLastsUntilItIsReleasedOrLapses() throws InterruptedException {
+    void aHoldIsRenewedAndANamedOneLastsUntilItIsReleasedOrLapses() throws Exception {
         it.store().keep(1, "a night", Duration.ofHours(1));
         it.store().keep(1, "a night whose client died", Duration.ofSeconds(2));
         try (VersionPin pin = new Store(it.disk(), Duration.ofSeconds(3)).pin(2)) {
-            Thread.sleep(4000);
+            Instant now = lastRenewal().plusSeconds(4);
+            for (int tries = 0; !lastRenewal().plusSeconds(3).isAfter(now); tries++) {
+                assertTrue(tries < 1200, "the hold is renewed");
+                Thread.sleep(100);
+            }
+            Interrupted stoppedClock = (call, proceed) -> call.equals("list[leases]")
+                    ? it.disk().list("leases").stream()
+                            .map(lease ->
+                                    lease.name().startsWith("clock.") ? new StoreDisk.Entry(lease.name(), now) : lease)
+                            .toList()
+                    : proceed.call();
             assertEquals(
                     new ExpiryResult(List.of(), List.of(1L, pin.version().number()), 0),
-                    otherGateway.expire(ONLY_THE_LATEST));
+                    new Store(Interrupted.disk(it.disk(), stoppedClock), Duration.ofMinutes(5))
+                            .expire(ONLY_THE_LATEST));
         }
         otherGateway.release("a night");
         assertEquals(List.of(1L, 2L), otherGateway.expire(ONLY_THE_LATEST).expired());
@@ -155,6 +169,14 @@ class RetentionPolicyTest {
                 return;
             }
         }
+    }
+
+    private Instant lastRenewal() throws IOException {
+        return it.disk().list("leases").stream()
+                .filter(lease -> lease.name().startsWith("reading-2.3."))
+                .findAny()
+                .orElseThrow()
+                .modified();
     }
 
     private static VersionPin refused(Throwable refusal) {

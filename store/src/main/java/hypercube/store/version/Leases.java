@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -39,11 +40,17 @@ public final class Leases {
 
     private final StoreDisk disk;
     private final Duration term;
+    private final ScheduledExecutorService renewer;
 
     /** @param term how long this process's claims outlive it */
     public Leases(StoreDisk disk, Duration term) {
+        this(disk, term, RENEWER);
+    }
+
+    Leases(StoreDisk disk, Duration term, ScheduledExecutorService renewer) {
         this.disk = disk;
         this.term = term;
+        this.renewer = renewer;
     }
 
     /** A claim that this process renews until it is closed. */
@@ -56,7 +63,7 @@ public final class Leases {
             long periodMillis = term.toMillis() / RENEWALS_PER_TERM;
             this.file = file;
             this.renewal =
-                    RENEWER.scheduleWithFixedDelay(this::renew, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+                    renewer.scheduleWithFixedDelay(this::renew, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
         }
 
         private synchronized void renew() {
