@@ -35,6 +35,14 @@ public record Backup(Path folder, Configuration hadoop) {
         return new Backup(LocationParser.store(location), hadoop);
     }
 
+    /** Makes a backup of a store that nobody uses any more, where it lies. */
+    public static Backup ofUnusedStore(String location, Configuration hadoop) throws IOException {
+        Backup backup = at(location, hadoop);
+        StoreDisk store = backup.disk(backup.folder);
+        store.write(MARK, Long.toString(new VersionHistory(store).latest()).getBytes(US_ASCII));
+        return backup;
+    }
+
     /** Fails unless the folder is absent or empty. */
     public void requireFree() {
         try {
@@ -76,25 +84,33 @@ public record Backup(Path folder, Configuration hadoop) {
         var history = new VersionHistory(source);
         Inventory inventory = reading(() -> inventory(source, history, version));
         StoreDisk target = store.disk();
-        if (store.history().latest() == 0) {
+        boolean isRestored = false;
+        if (store.history().latestByListing() == 0) {
             try (LoadTransaction transaction = store.begin()) {
-                String draft = transaction.beginRestore();
+                String draft = transaction.makeDraftFolder();
                 reading(() -> {
                     inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
                     return null;
                 });
+                target.makeFolder(VersionHistory.EXPIRED);
+                target.touch(VersionHistory.RESTORING);
+                target.sync(VersionHistory.EXPIRED);
                 moveData(target, draft);
-                publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
+                isRestored = publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
             }
         }
+        target.sync(".");
+        target.delete(VersionHistory.RESTORING);
         // A repeat finds what the first attempt has restored.
-        if (store.history().latest() != inventory.latest()
-                || !store.history().manifest(inventory.latest()).equals(history.manifest(inventory.latest()))) {
+        if (!isRestored
+                && (store.history().latest() != inventory.latest()
+                        || !store.disk().exists(VersionHistory.manifestOf(inventory.latest()))
+                        || !inventory.isHeldBy(target, store.history()))) {
             throw new CodedException(
                     ErrorCode.OUTPUT_EXISTS,
-                    "The store has versions already, and a backup is restored only into an empty one. To go back within a store, use rollback.");
+                    "The store has versions already, and a backup is restored only into an empty one. To go back within a store, use rollback."
+                            + " To replace a damaged store, first move its folders versions, expired and data away.");
         }
-        target.sync(".");
         return inventory;
     }
 
@@ -112,26 +128,32 @@ public record Backup(Path folder, Configuration hadoop) {
         store.sync(LoadTransaction.DATA);
     }
 
-    /** While the store has marks of expiry and no version, it takes no load. */
-    private static void publish(VersionPublisher store, Inventory inventory, String manifests) throws IOException {
+    /** False if a rival has published first. While the store is marked as being restored, it takes no first load. */
+    private static boolean publish(VersionPublisher store, Inventory inventory, String manifests) throws IOException {
         StoreDisk target = store.disk();
         List<StoreDisk.Entry> earlierMarks = target.list(VersionHistory.EXPIRED);
         if (store.history().latest() > 0) {
-            return;
+            return false;
         }
         Set<String> wanted = inventory.absent().stream().map(String::valueOf).collect(Collectors.toSet());
         for (StoreDisk.Entry mark : earlierMarks) {
-            if (!wanted.contains(mark.name())) {
-                target.delete(VersionHistory.EXPIRED + "/" + mark.name());
+            String name = VersionHistory.EXPIRED + "/" + mark.name();
+            if (!wanted.contains(mark.name()) && !name.equals(VersionHistory.RESTORING)) {
+                target.delete(name);
             }
         }
         inventory.markAbsent(target, VersionHistory.EXPIRED);
         try {
-            if (!target.renameFolder(manifests, VersionHistory.VERSIONS)
-                    && !FileChecksum.of(target.read(VersionHistory.manifestOf(1)))
-                            .confirms(inventory.files().get(VersionHistory.manifestOf(1)))) {
-                target.delete(VersionHistory.EXPIRED);
+            if (target.renameFolder(manifests, VersionHistory.VERSIONS)) {
+                return true;
             }
+            if (!FileChecksum.of(target.read(VersionHistory.manifestOf(1)))
+                    .confirms(inventory.files().get(VersionHistory.manifestOf(1)))) {
+                for (long number : inventory.absent()) {
+                    target.delete(VersionHistory.EXPIRED + "/" + number);
+                }
+            }
+            return false;
         } catch (IOException failure) {
             throw new CodedException(
                     ErrorCode.OUTCOME_UNKNOWN,
@@ -148,7 +170,7 @@ public record Backup(Path folder, Configuration hadoop) {
         }
         List<LoadVersion> versions =
                 version.isPresent() ? List.of(history.readable(version.get())) : history.readable();
-        return Inventory.of(versions, source, history, new SnapshotMetadata(source, history));
+        return Inventory.of(versions, history, new SnapshotMetadata(source, history));
     }
 
     /** Damage to a backup is bad input, and not damage to the store. */

@@ -2,6 +2,7 @@ package hypercube.store;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
@@ -9,6 +10,7 @@ import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,9 +22,11 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.output.TeeOutputStream;
+import org.apache.hadoop.fs.ChecksumException;
 
 /**
  * What a copy of a store consists of. It has the manifests of all versions up to its latest, since those remember the
@@ -40,25 +44,20 @@ public record Inventory(long latest, List<Long> absent, SortedMap<String, FileCh
     }
 
     /** @param versions oldest first; nothing may expire them meanwhile */
-    static Inventory of(List<LoadVersion> versions, StoreDisk disk, VersionHistory history, SnapshotMetadata snapshots)
+    static Inventory of(List<LoadVersion> versions, VersionHistory history, SnapshotMetadata snapshots)
             throws IOException {
         SortedMap<String, FileChecksum> files = new TreeMap<>();
         for (Snapshot snapshot : versions.stream()
                 .flatMap(version -> version.tables().values().stream())
                 .distinct()
                 .toList()) {
-            snapshots
-                    .checksumsOf(snapshot)
-                    .forEach((name, checksum) ->
-                            files.merge(name, checksum, (one, other) -> one.isKnown() ? one : other));
+            snapshots.addChecksumsForCopy(snapshot, files);
         }
         long latest = versions.get(versions.size() - 1).number();
         Set<Long> present = versions.stream().map(LoadVersion::number).collect(Collectors.toSet());
         List<Long> absent = new ArrayList<>();
         for (long number = 1; number <= latest; number++) {
-            history.manifest(number); // Fails if it is damaged.
-            String manifest = VersionHistory.manifestOf(number);
-            files.put(manifest, FileChecksum.of(disk.read(manifest)));
+            files.put(VersionHistory.manifestOf(number), FileChecksum.of(history.storedManifest(number)));
             if (!present.contains(number)) {
                 absent.add(number);
             }
@@ -97,18 +96,39 @@ public record Inventory(long latest, List<Long> absent, SortedMap<String, FileCh
                     OutputStream out = new TeeOutputStream(target.create(place.apply(name)), copied)) {
                 IOUtils.copyLarge(in, out, new byte[1 << 20]);
             }
-            if (files.get(name).isKnown() && !copied.checksum().confirms(files.get(name))) {
+            if (!copied.checksum().confirms(files.get(name))) {
                 throw new CodedException(
                         ErrorCode.CORRUPT_STORE,
                         "The file %s fails its checksum, so nothing was copied.".formatted(name));
             }
         });
+        target.touch(place.apply(VersionHistory.witnessOf(latest)));
         ParallelIo.forEach(folders, FILES_AT_ONCE, target::sync);
+    }
+
+    /** Whether a store has just these versions, with every file sound. It reads them all. */
+    boolean isHeldBy(StoreDisk store, VersionHistory history) throws IOException {
+        List<Long> readable =
+                history.readable().stream().map(LoadVersion::number).toList();
+        List<Long> present = LongStream.rangeClosed(1, latest).boxed().collect(Collectors.toList());
+        present.removeAll(Set.copyOf(absent));
+        DiskChecksums checksums = DiskChecksums.of(store);
+        try {
+            return readable.equals(present)
+                    && !ParallelIo.map(
+                                    List.copyOf(files.keySet()),
+                                    FILES_AT_ONCE,
+                                    name -> checksums.read(name).confirms(files.get(name)))
+                            .contains(false);
+        } catch (FileNotFoundException | ChecksumException damage) {
+            return false;
+        }
     }
 
     void markAbsent(StoreDisk target, String folder) throws IOException {
         target.makeFolder(folder);
         ParallelIo.forEach(absent, FILES_AT_ONCE, number -> target.touch(folder + "/" + number));
+        target.touch(folder + "/0");
         target.sync(folder);
     }
 }

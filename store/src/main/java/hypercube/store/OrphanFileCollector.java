@@ -30,7 +30,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         List<StoreDisk.Entry> loads = disk.list(LoadTransaction.DATA);
         disk.catchUp(LoadTransaction.DATA);
         Set<String> open = LoadTransaction.open(disk);
-        if (LoadTransaction.isAnyRestoring(disk, open)) {
+        if (disk.exists(VersionHistory.RESTORING) && history.latest() == 0) {
             return 0;
         }
         NavigableSet<String> needed = neededFiles();

@@ -124,7 +124,7 @@ public final class Store {
             }
         }
         return whilePinned(version, versions -> {
-            Inventory inventory = Inventory.of(versions, disk, history, snapshots.get());
+            Inventory inventory = Inventory.of(versions, history, snapshots.get());
             backup.write(inventory, this::open);
             return inventory;
         });
@@ -134,7 +134,7 @@ public final class Store {
     public Inventory listForBackup(Optional<Long> version, String name, Duration length) {
         return whilePinned(version, versions -> {
             versions.forEach(kept -> keep(kept.number(), name, length));
-            return Inventory.of(versions, disk, history, snapshots.get());
+            return Inventory.of(versions, history, snapshots.get());
         });
     }
 
@@ -202,7 +202,11 @@ public final class Store {
         return onDisk(() -> {
             List<Long> expired = new ArrayList<>();
             List<Long> held = new ArrayList<>();
-            for (LoadVersion version : retention.due(history.readable(), Instant.now())) {
+            List<LoadVersion> readable = history.readable();
+            if (!readable.isEmpty()) {
+                history.witness(readable.get(readable.size() - 1).number());
+            }
+            for (LoadVersion version : retention.due(readable, Instant.now())) {
                 (pins.tryExpire(version.number()) ? expired : held).add(version.number());
             }
             LoadTransaction.fenceDead(disk, leases);
@@ -228,6 +232,7 @@ public final class Store {
     private <T> T whilePinned(Optional<Long> version, IOFunction<List<LoadVersion>, T> action) {
         List<VersionPin> held = new ArrayList<>();
         try {
+            onDisk(history::latestByListing);
             held.add(version.map(this::pin)
                     .or(this::pinLatest)
                     .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet.")));

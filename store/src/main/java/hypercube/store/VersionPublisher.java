@@ -40,20 +40,21 @@ record VersionPublisher(
 
     /** The receipt of an earlier request with the same key. If there is none, the expected version must be the latest. */
     Optional<Receipt> check(PublishConditions conditions) throws IOException {
-        return check(conditions, history.latest());
+        return check(conditions, history.latestByListing());
     }
 
     /** Empty if the revision cannot be applied to the latest version. */
     Optional<Receipt> publish(LoadTransaction transaction, PublishConditions conditions, Revision revision)
             throws IOException {
         for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
+            history.latestByListing();
             try (VersionPin base = pins.pinLatest().orElse(null)) {
                 long latest = base == null ? 0 : base.version().number();
                 Optional<Receipt> repeated = check(conditions, latest);
                 if (repeated.isPresent()) {
                     return repeated;
                 }
-                if (latest == 0 && !disk.list(VersionHistory.EXPIRED).isEmpty() && history.latest() == 0) {
+                if (latest == 0 && disk.exists(VersionHistory.RESTORING) && history.latest() == 0) {
                     throw new CodedException(
                             ErrorCode.STORAGE_UNAVAILABLE,
                             "A restore of this store has not finished. Wait for it, or run it again.");
@@ -66,6 +67,7 @@ record VersionPublisher(
                 Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
                 LoadVersion version = new LoadVersion(latest + 1, transaction.id(), now, conditions.key(), tables);
                 if (transaction.publish(version)) {
+                    history.witness(version.number());
                     return Optional.of(new Receipt(version, false));
                 }
             }

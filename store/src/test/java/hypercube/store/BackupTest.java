@@ -1,13 +1,16 @@
 package hypercube.store;
 
+import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.LoadSpec.Mode.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import hypercube.core.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -55,6 +58,32 @@ class BackupTest {
             load(it.store(), 4);
             assertEquals(List.of("[1]", "[3]", "[4]"), it.rows("FROM t"));
         }
+    }
+
+    @Test
+    void soIsOneThatIsAskedForByItsNumberWhileItIsStillHeld() throws IOException {
+        try (var held = it.store().pin(2)) {
+            restore();
+            load(anotherProcess(), 3);
+            try (var again = it.store().pin(held.version().number())) {
+                assertEquals(Optional.of("day3"), again.version().key());
+            }
+        }
+    }
+
+    @Test
+    void aRestoreThatMendsNothingDoesNotSayThatItHas() throws IOException {
+        Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
+        it.store().backUp(Optional.empty(), copy);
+        for (String file : it.dataFiles()) {
+            if (file.endsWith(".parquet")) {
+                it.disk().delete(file);
+            }
+        }
+        assertFails(
+                ErrorCode.OUTPUT_EXISTS,
+                "only into an empty one",
+                () -> it.store().restore(copy, Optional.empty()));
     }
 
     @Test

@@ -3,6 +3,7 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import hypercube.core.error.ErrorCode;
@@ -131,6 +132,36 @@ class DamagedStoreTest {
         }
     }
 
+    /** Root may write to any folder, unless it is immutable. */
+    @Test
+    void aWrongDotFileInAReadOnlyFolderIsIgnored() throws Exception {
+        damage(".parquet.crc", file -> file.substring(0, file.length() - 4) + "oops");
+        Path load = filesEndingIn(".parquet").get(0).getParent();
+        try {
+            load.toFile().setWritable(false, false);
+            assumeTrue(!Files.isWritable(load) || chattr("+i", load), "No folder can be made read-only here");
+            assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
+            damage(".parquet", MORE_ROWS);
+            assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(QUERY));
+        } finally {
+            chattr("-i", load);
+            load.toFile().setWritable(true);
+        }
+    }
+
+    @Test
+    void soIsThatOfAListOfFiles() throws IOException {
+        damage("-m0.avro.crc", file -> file.substring(0, file.length() - 4) + "oops");
+        assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
+    }
+
+    @Test
+    void aDataFileThatIsCutShortAfterItWasRead() throws IOException {
+        assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
+        damage(".parquet", file -> "");
+        assertFails(ErrorCode.CORRUPT_STORE, "it has 0 bytes", () -> it.rows(QUERY));
+    }
+
     @Test
     void dotFilesThatACopyMadeFromDamagedBytesDoNotCount() throws IOException {
         deleteDotFiles();
@@ -159,6 +190,13 @@ class DamagedStoreTest {
             }
             Files.write(file, sound);
         }
+    }
+
+    private static boolean chattr(String change, Path file) throws Exception {
+        return new ProcessBuilder("env", "chattr", change, file.toString())
+                        .start()
+                        .waitFor()
+                == 0;
     }
 
     /** Leaves a store that has never had checksums of either kind. */

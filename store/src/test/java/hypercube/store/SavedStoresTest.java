@@ -17,13 +17,16 @@ import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
@@ -121,6 +124,47 @@ class SavedStoresTest {
         assertThrows(Exception.class, () -> saved.open().rows(TRANSFERS));
         Files.write(saved.firstDay(), sound);
         assertWhole(saved.open());
+    }
+
+    /** A copy has made its dot file anew, which has as many chunks as the sound file's. */
+    @Test
+    void norIsOneThatIsCutShort() throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        String name = saved.root().relativize(saved.firstDay()).toString();
+        byte[] sound = Files.readAllBytes(saved.firstDay());
+        saved.open().disk().write(name, Arrays.copyOf(sound, sound.length - 9));
+        assertTrue(migrate(saved.open().disk()));
+        saved.open().disk().write(name, sound);
+        assertWhole(saved.open());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupThatIsRestoredAfterTheMigrationIsProtectedToo(boolean byAnExpiry) throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        Fixture it = saved.open();
+        var all = new RetentionPolicy(100, Duration.ZERO);
+        it.store().expire(all);
+        assertWhole(it);
+        FileUtils.deleteDirectory(saved.root().toFile());
+        unpack(WITH_DOT_FILES);
+        // The archive's times would make it the same manifest.
+        Files.setLastModifiedTime(saved.root().resolve("versions/4"), FileTime.fromMillis(1));
+        if (byAnExpiry) {
+            it.store().expire(all);
+        } else {
+            it.rows("FROM accounts");
+        }
+        assertProtected(saved);
+    }
+
+    @Test
+    void aFileThatTheMigrationFindsDamagedIsNotBackedUp() throws IOException {
+        SavedStore saved = unpack(WITHOUT_CHECKSUMS);
+        damage(saved.firstDay(), file -> file.replace("dst", "dsu"));
+        Backup backup = Backup.at(folder.resolve("backup").toString(), new Configuration());
+        assertFails(
+                ErrorCode.CORRUPT_STORE, ".parquet", () -> saved.open().store().backUp(Optional.empty(), backup));
     }
 
     @Test

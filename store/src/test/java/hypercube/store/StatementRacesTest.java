@@ -166,8 +166,15 @@ class StatementRacesTest {
         it.append("t=" + it.csv("k,n\n3,0\n"));
         it.store().backUp(Optional.empty(), backupAt("copy"));
         Fixture restored = Fixture.at(folder.resolve("restored").toString(), folder);
-        restored.store().restore(backupAt("copy"), Optional.of(2L));
-        restored.disk().delete(VersionHistory.VERSIONS);
+        Interrupted dies = (call, proceed) -> {
+            if (call.startsWith("renameFolder") && call.endsWith(" versions]")) {
+                throw new IOException("died");
+            }
+            return proceed.call();
+        };
+        var dying = new Store(Interrupted.disk(restored.disk(), dies), Duration.ofMinutes(5));
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "died", () -> dying.restore(backupAt("copy"), Optional.of(2L)));
+        assertEquals(new ExpiryResult(List.of(), List.of(), 0), restored.store().expire(ONLY_THE_LATEST));
         assertFails(ErrorCode.STORAGE_UNAVAILABLE, "has not finished", () -> restored.replace("t=" + it.csv("k\n1\n")));
         restored.store().restore(backupAt("copy"), Optional.empty());
         assertEquals(

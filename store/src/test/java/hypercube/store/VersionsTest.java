@@ -128,7 +128,7 @@ class VersionsTest {
     }
 
     @Test
-    void aHeldVersionCostsTheDiskNothingAndTheLatestThreeCalls() throws IOException {
+    void aHeldVersionCostsTheDiskOneCallAndTheLatestFourMore() throws IOException {
         List<String> calls = new ArrayList<>();
         Interrupted record = (call, proceed) -> {
             calls.add(call);
@@ -140,10 +140,19 @@ class VersionsTest {
                     gateway.snapshots().read(first.version().tables().get("a"));
             calls.clear();
             gateway.pin(1).close();
+            assertEquals(List.of("modified[versions/1]"), calls);
+            calls.clear();
             gateway.pinLatest().orElseThrow().close();
             assertEquals(
                     contents, gateway.snapshots().read(first.version().tables().get("a")));
-            assertEquals(List.of("catchUp[versions]", "modified[versions/1]", "exists[versions/2]"), calls);
+            assertEquals(
+                    List.of(
+                            "catchUp[versions]",
+                            "modified[versions/1]",
+                            "exists[versions/2]",
+                            "exists[versions/2.published]",
+                            "modified[versions/1]"),
+                    calls);
             assertEquals(it.store().snapshots().read(first.version().tables().get("a")), contents);
         }
     }

@@ -2,6 +2,7 @@ package hypercube.store.catalog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import hypercube.store.disk.UncheckedLocalFileSystem;
 import hypercube.store.table.ReaderSettings;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
@@ -57,6 +58,7 @@ final class ParquetReaderFactories {
     private static ParquetPartitionReaderFactory unfiltered(SparkSession spark, StructType stored, StructType read) {
         Configuration hadoop = spark.sessionState().newHadoopConf();
         ReaderSettings.STRICT.forEach(hadoop::set);
+        UncheckedLocalFileSystem.addTo(hadoop);
         // Only the reader is borrowed from this scan, so it needs no index of files.
         var scan = new ParquetScan(
                 spark,

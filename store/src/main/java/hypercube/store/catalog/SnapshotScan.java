@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.store.disk.UncheckedLocalFileSystem;
 import hypercube.store.table.ColumnBounds;
 import hypercube.store.table.DecodedSizes;
 import hypercube.store.table.SnapshotContents;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -200,14 +202,13 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     InputPartition[] partitionsOf(List<SnapshotContents.File> files) {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
-        table.store().onDisk(() -> {
-            table.store().snapshots().verifier().requireSound(files, table.schema());
-            return null;
-        });
+        Set<String> unchecked =
+                table.store().onDisk(() -> table.store().snapshots().verifier().requireSound(files, table.schema()));
         var tasks = SplitPlanner.of(files, cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Function<SnapshotContents.File, InternalRow> hidden = hiddenValues();
-        Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index), hidden)));
+        Arrays.setAll(
+                partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index), hidden, unchecked)));
         return partitions;
     }
 
@@ -250,14 +251,19 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     }
 
     private FilePartition partition(
-            int index, List<SplitPlanner.RowGroupRange> ranges, Function<SnapshotContents.File, InternalRow> hidden)
+            int index,
+            List<SplitPlanner.RowGroupRange> ranges,
+            Function<SnapshotContents.File, InternalRow> hidden,
+            Set<String> unchecked)
             throws IOException {
         SnapshotMetadata snapshots = table.store().snapshots();
         List<PartitionedFile> files = new ArrayList<>();
         for (SplitPlanner.RowGroupRange range : ranges) {
+            Path path = snapshots.pathOf(range.file());
             files.add(new PartitionedFile(
                     hidden.apply(range.file()),
-                    SparkPath.fromPath(snapshots.pathOf(range.file())),
+                    SparkPath.fromPath(
+                            unchecked.contains(range.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
                     range.start(),
                     range.end() - range.start(),
                     snapshots.hostsOf(range.file()),

@@ -2,7 +2,8 @@ package hypercube.store.disk;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The checksums that a disk keeps of each chunk of a file, by which Spark's reader verifies all that it reads. A copy of
@@ -14,11 +15,21 @@ public sealed interface DiskChecksums permits LocalChecksums, HdfsChecksums {
         return "hdfs".equals(disk.root().toUri().getScheme()) ? new HdfsChecksums(disk) : new LocalChecksums(disk);
     }
 
-    /** Tells which files below a folder have checksums that {@link #verify} has passed. It is cheap enough for every scan. */
-    Predicate<String> verifiedIn(String folder) throws IOException;
+    enum Verdict {
+        /** A reader gets the expected bytes or fails. */
+        SOUND,
+        /** The file has just been read whole and is sound, but the disk's checksums of it are wrong and must be ignored. */
+        SOUND_WITHOUT_CHECKSUMS,
+        DAMAGED
+    }
 
-    /** False if the file is damaged. If true, a reader gets the expected bytes or fails. */
-    boolean verify(String name, long bytes, FileChecksum expected) throws IOException;
+    /** Those of the files that {@link #verify} has found SOUND, and that have not been replaced since. It reads none. */
+    Set<String> verifiedAmong(List<String> names) throws IOException;
+
+    /** For a file that has the given length. */
+    Verdict verify(String name, long bytes, FileChecksum expected) throws IOException;
+
+    long length(String name) throws IOException;
 
     /** The checksum to record for a file that has none. If the disk's checksums contradict the file, they decide. */
     FileChecksum establish(String name, long bytes) throws IOException;
@@ -28,6 +39,15 @@ public sealed interface DiskChecksums permits LocalChecksums, HdfsChecksums {
 
     /** Opens a file without regard to any checksum file beside it. */
     InputStream open(String name) throws IOException;
+
+    /** The checksum of the bytes that {@link #open} gives. */
+    default FileChecksum read(String name) throws IOException {
+        var whole = new FileChecksum.Sink();
+        try (InputStream in = open(name)) {
+            in.transferTo(whole);
+        }
+        return whole.checksum();
+    }
 
     boolean mayReplace(String name) throws IOException;
 

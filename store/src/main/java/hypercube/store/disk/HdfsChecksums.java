@@ -6,9 +6,13 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.permission.FsAction;
@@ -23,52 +27,75 @@ import org.apache.hadoop.security.AccessControlException;
  */
 final class HdfsChecksums implements DiskChecksums {
     private static final int REMEMBERED_FILES = 500_000;
+    private static final int LISTINGS_AT_ONCE = 16;
 
     private final StoreDisk disk;
-    private final Cache<String, Boolean> verified =
+    private final Cache<String, String> verifiedIdentities =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_FILES).build();
-    private volatile long folderInode;
 
     HdfsChecksums(StoreDisk disk) {
         this.disk = disk;
     }
 
-    /** Restoring a backup replaces the folder, and with it every file. */
+    /** Costs a listing for each folder. A folder's own time would not do, since a copy can set it. */
     @Override
-    public Predicate<String> verifiedIn(String folder) throws IOException {
+    public Set<String> verifiedAmong(List<String> names) throws IOException {
+        List<String> folders = names.stream()
+                .filter(name -> verifiedIdentities.getIfPresent(name) != null)
+                .map(name -> name.substring(0, name.lastIndexOf('/')))
+                .distinct()
+                .toList();
+        Set<String> verified = new HashSet<>();
+        ParallelIo.map(folders, LISTINGS_AT_ONCE, this::verifiedIn).forEach(verified::addAll);
+        return verified;
+    }
+
+    private List<String> verifiedIn(String folder) throws IOException {
+        List<String> verified = new ArrayList<>();
         try {
-            long inode = status(folder).getFileId();
-            if (inode != folderInode) {
-                verified.invalidateAll();
-                folderInode = inode;
+            for (FileStatus file : hdfs().listStatus(disk.path(folder))) {
+                String name = folder + "/" + file.getPath().getName();
+                if (identity((HdfsFileStatus) file).equals(verifiedIdentities.getIfPresent(name))) {
+                    verified.add(name);
+                }
             }
+            return verified;
         } catch (FileNotFoundException lost) {
-            verified.invalidateAll();
+            return List.of();
         }
-        return name -> verified.getIfPresent(name) != null;
     }
 
     @Override
-    public boolean verify(String name, long bytes, FileChecksum expected) throws IOException {
-        boolean isSound = identity(name).equals(expected.original())
+    public Verdict verify(String name, long bytes, FileChecksum expected) throws IOException {
+        String identity = identity(name);
+        if (identity.equals(expected.original())
                 || total(name).confirms(expected)
-                || read(name).confirms(expected);
-        if (isSound) {
-            verified.put(name, true);
+                || read(name).confirms(expected)) {
+            verifiedIdentities.put(name, identity);
+            return Verdict.SOUND;
         }
-        return isSound;
+        return Verdict.DAMAGED;
     }
 
+    @Override
+    public long length(String name) throws IOException {
+        return status(name).getLen();
+    }
+
+    /** Only reading holds a copy's checksums against its bytes, and turns to another copy if they differ. */
     @Override
     public FileChecksum establish(String name, long bytes) throws IOException {
-        FileChecksum total = total(name);
-        return (total.isKnown() ? total : read(name)).takenFrom(identity(name));
+        String identity = identity(name);
+        return read(name).takenFrom(identity);
+    }
+
+    @Override
+    public String identity(String name) throws IOException {
+        return identity(status(name));
     }
 
     /** A NameNode never uses an inode's number twice, and the time tells NameNodes of different clusters apart. */
-    @Override
-    public String identity(String name) throws IOException {
-        HdfsFileStatus status = status(name);
+    private static String identity(HdfsFileStatus status) {
         return status.getFileId() + "@" + status.getModificationTime();
     }
 
@@ -107,14 +134,6 @@ final class HdfsChecksums implements DiskChecksums {
                     Integer.toUnsignedLong(ByteBuffer.wrap(total.getBytes()).getInt());
             return new FileChecksum(null, crc32c, null, false);
         }
-    }
-
-    private FileChecksum read(String name) throws IOException {
-        var whole = new FileChecksum.Sink();
-        try (InputStream in = open(name)) {
-            in.transferTo(whole);
-        }
-        return whole.checksum();
     }
 
     private HdfsFileStatus status(String name) throws IOException {

@@ -3,6 +3,7 @@ package hypercube.store.disk;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,10 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.commons.io.output.TeeOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,46 +32,73 @@ final class LocalChecksums implements DiskChecksums {
     private static final Logger LOG = LoggerFactory.getLogger(LocalChecksums.class);
 
     private final Path root;
-    private final Cache<String, Map<String, Object>> verifiedStamps =
+    private final Cache<String, Stamps> verifiedStamps =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_FILES).build();
+
+    private record Stamps(Map<String, Object> file, Map<String, Object> checksums) {}
 
     LocalChecksums(StoreDisk disk) {
         this.root = Path.of(disk.root().toUri().getPath());
     }
 
     @Override
-    public Predicate<String> verifiedIn(String folder) {
-        return name -> stamp(name)
-                .filter(now -> now.equals(verifiedStamps.getIfPresent(name)))
-                .isPresent();
+    public Set<String> verifiedAmong(List<String> names) {
+        return names.stream()
+                .filter(name -> stamps(name).equals(verifiedStamps.getIfPresent(name)))
+                .collect(Collectors.toSet());
     }
 
     @Override
-    public boolean verify(String name, long bytes, FileChecksum expected) throws IOException {
-        var stamp = stamp(name);
-        if (stamp.isPresent() && total(name, bytes).confirms(expected)) {
-            verifiedStamps.put(name, stamp.get());
-            return true;
+    public Verdict verify(String name, long bytes, FileChecksum expected) throws IOException {
+        Stamps stamps = stamps(name);
+        FileChecksum total = total(name, bytes);
+        if (!total.confirms(expected)) {
+            var chunks = new ChecksumFile();
+            FileChecksum found = readInto(chunks, name);
+            if (!found.confirms(expected)) {
+                return Verdict.DAMAGED;
+            }
+            // A checksum that comes from HDFS may be of another kind than the total, which can then still be right.
+            if (!total.confirms(found)) {
+                if (!writeChecksums(name, chunks.finish())) {
+                    return Verdict.SOUND_WITHOUT_CHECKSUMS;
+                }
+                stamps = new Stamps(stamps.file(), stamps(name).checksums());
+            }
         }
-        var chunks = new ChecksumFile();
-        if (!readInto(chunks, name).confirms(expected)) {
+        if (!stamps.checksums().isEmpty()) {
+            verifiedStamps.put(name, stamps);
+        }
+        return Verdict.SOUND;
+    }
+
+    private boolean writeChecksums(String name, byte[] checksums) {
+        if (!mayReplace(name)) {
             return false;
         }
         Path file = root.resolve(name);
         try {
-            if (mayReplace(name)) {
-                writeAtomically(ChecksumFile.beside(file), chunks.finish(), file);
-            }
+            writeAtomically(ChecksumFile.beside(file), checksums, file);
+            return true;
         } catch (IOException failure) {
             LOG.warn("Cannot write the checksum file of {}; the next scan will try again", file, failure);
+            return false;
         }
-        return true;
+    }
+
+    @Override
+    public long length(String name) throws IOException {
+        try {
+            return Files.size(root.resolve(name));
+        } catch (NoSuchFileException lost) {
+            throw new FileNotFoundException(root.resolve(name) + " does not exist");
+        }
     }
 
     @Override
     public FileChecksum establish(String name, long bytes) throws IOException {
         FileChecksum written = total(name, bytes);
-        FileChecksum found = readInto(OutputStream.nullOutputStream(), name);
+        FileChecksum found = read(name);
         if (!written.isKnown()) {
             return found.asAdopted();
         }
@@ -98,12 +127,17 @@ final class LocalChecksums implements DiskChecksums {
         writeAtomically(file, bytes, file);
     }
 
-    /** Changes whenever the checksum file does. Empty if there is none to be seen. */
-    private Optional<Map<String, Object>> stamp(String name) {
+    private Stamps stamps(String name) {
+        Path file = root.resolve(name);
+        return new Stamps(stamp(file), stamp(ChecksumFile.beside(file)));
+    }
+
+    /** Changes whenever the file does. Empty if there is none to be seen. */
+    private static Map<String, Object> stamp(Path file) {
         try {
-            return Optional.of(Files.readAttributes(ChecksumFile.beside(root.resolve(name)), "unix:ino,size,ctime"));
+            return Files.readAttributes(file, "unix:ino,size,ctime");
         } catch (IOException absent) {
-            return Optional.empty();
+            return Map.of();
         }
     }
 

@@ -1,5 +1,6 @@
 package hypercube.store.table;
 
+import com.google.common.collect.Maps;
 import hypercube.core.error.CodedException;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
@@ -28,8 +29,12 @@ record ChecksumMigration(
         DiskChecksums checksums) {
     private static final Logger LOG = LoggerFactory.getLogger(ChecksumMigration.class);
 
-    /** Snapshots share files. A checksum that any of them records is kept, and never taken from the file again. */
-    void run() throws IOException {
+    /**
+     * Snapshots share files. A checksum that any of them records is kept, unless it {@link #mayBeWrong}.
+     *
+     * @return the snapshots that it has looked at
+     */
+    List<Snapshot> run() throws IOException {
         List<Snapshot> snapshots = history.readable().stream()
                 .flatMap(version -> version.tables().values().stream())
                 .distinct()
@@ -38,8 +43,11 @@ record ChecksumMigration(
         List<Snapshot> lacking = new ArrayList<>();
         for (Snapshot snapshot : snapshots) {
             unlessDamagedOrExpired(snapshot, stored -> {
-                known.putAll(stored.contents().checksums());
-                if (!stored.hasAllChecksums() && checksums.mayReplace(stored.name())) {
+                Map<String, FileChecksum> trusted = trustedIn(stored.contents());
+                known.putAll(trusted);
+                boolean isComplete = stored.isSealed()
+                        && filesNotIn(trusted, stored.contents()).isEmpty();
+                if (!isComplete && checksums.mayReplace(stored.name())) {
                     lacking.add(snapshot);
                 }
             });
@@ -47,15 +55,42 @@ record ChecksumMigration(
         for (Snapshot snapshot : lacking) {
             unlessDamagedOrExpired(snapshot, stored -> seal(stored, known));
         }
+        return snapshots;
     }
 
     private void seal(StoredSnapshot stored, Map<String, FileChecksum> known) throws IOException {
         SnapshotContents table = stored.contents();
-        Map<String, FileChecksum> recorded = table.checksums();
-        known.putAll(recorded);
+        known.putAll(trustedIn(table));
         known.putAll(verifier.establish(filesNotIn(known, table), table.schema()));
-        if (!stored.isSealed() || !filesNotIn(known, table).equals(filesNotIn(recorded, table))) {
-            checksums.replace(stored.name(), stored.sealedWith(known));
+        Map<String, FileChecksum> best = new HashMap<>(table.checksums());
+        best.putAll(Maps.filterKeys(known, table.fileNames()::contains));
+        if (!stored.isSealed() || !best.equals(table.checksums())) {
+            checksums.replace(stored.name(), stored.sealedWith(best));
+        }
+    }
+
+    private Map<String, FileChecksum> trustedIn(SnapshotContents table) throws IOException {
+        Map<String, FileChecksum> trusted = new HashMap<>();
+        for (SnapshotContents.File file : table.files()) {
+            if (file.checksum().isKnown() && !mayBeWrong(file)) {
+                trusted.put(file.name(), file.checksum());
+            }
+        }
+        return trusted;
+    }
+
+    /**
+     * A checksum without a CRC-32 is one DataNode's word, which was never held against the bytes. It can be taken again
+     * for as long as the file is the one that it was taken from.
+     */
+    private boolean mayBeWrong(SnapshotContents.File file) throws IOException {
+        FileChecksum checksum = file.checksum();
+        try {
+            return checksum.crc32() == null
+                    && checksum.original() != null
+                    && checksum.original().equals(checksums.identity(file.name()));
+        } catch (FileNotFoundException lost) {
+            return false;
         }
     }
 

@@ -6,16 +6,17 @@ import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
-import hypercube.store.version.LoadTransaction;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.apache.commons.io.function.IOConsumer;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.sql.types.StructType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,20 +39,36 @@ public final class DataFileVerifier {
         return file.checksum().isKnown() ? !file.checksum().adopted() : disk.hasChecksums(file.name());
     }
 
-    /** Fails with {@code CORRUPT_STORE} if a file has damage that its reader would not notice. */
-    public void requireSound(List<SnapshotContents.File> files, StructType schema) throws IOException {
-        Predicate<String> isVerified = checksums.verifiedIn(LoadTransaction.DATA);
+    /**
+     * Fails with {@code CORRUPT_STORE} if a file has damage that its reader would not notice.
+     *
+     * @return the names of those that must be read without the disk's checksums
+     */
+    public Set<String> requireSound(List<SnapshotContents.File> files, StructType schema) throws IOException {
+        Set<String> verified = checksums.verifiedAmong(
+                files.stream().map(SnapshotContents.File::name).toList());
         List<SnapshotContents.File> unverified = new ArrayList<>();
         for (SnapshotContents.File file : files) {
             if (!file.checksum().isKnown()) {
+                requireItsLength(file);
                 if (!disk.hasChecksums(file.name())) {
                     check(file, path -> FooterCheck.require(path, file, schema));
                 }
-            } else if (!isVerified.test(file.name())) {
+            } else if (!verified.contains(file.name())) {
                 unverified.add(file);
             }
         }
-        ParallelIo.forEach(unverified, MOST_THREADS, this::verify);
+        Set<String> unchecked = ConcurrentHashMap.newKeySet();
+        ParallelIo.forEach(unverified, MOST_THREADS, file -> {
+            requireItsLength(file);
+            DiskChecksums.Verdict verdict = checksums.verify(file.name(), file.bytes(), file.checksum());
+            if (verdict == DiskChecksums.Verdict.DAMAGED) {
+                throw damaged(file, new IOException("it fails the checksum that its snapshot records"));
+            } else if (verdict == DiskChecksums.Verdict.SOUND_WITHOUT_CHECKSUMS) {
+                unchecked.add(file.name());
+            }
+        });
+        return unchecked;
     }
 
     /** Checksums for files that have none. A file that is lost or seen to be damaged gets none, so it can be restored. */
@@ -59,29 +76,37 @@ public final class DataFileVerifier {
         Map<String, FileChecksum> established = new ConcurrentHashMap<>();
         ParallelIo.forEach(files, MOST_THREADS, file -> {
             try {
-                FileChecksum checksum = checksums.establish(file.name(), file.bytes());
-                if (checksum.adopted()) {
-                    check(file, path -> FooterCheck.require(path, file, schema));
-                    check(file, FooterCheck::requireSoundPages);
-                }
-                established.put(file.name(), checksum);
-            } catch (FileNotFoundException | CodedException damage) {
+                established.put(file.name(), establish(file, schema));
+            } catch (FileNotFoundException | BlockMissingException | CodedException damage) {
                 LOG.warn("{} gets no checksum", file.name(), damage);
             }
         });
         return established;
     }
 
-    private void verify(SnapshotContents.File file) throws IOException {
+    /** Fails with {@code CORRUPT_STORE} if the file is lost or seen to be damaged. */
+    FileChecksum establish(SnapshotContents.File file, StructType schema) throws IOException {
+        requireItsLength(file);
         try {
-            if (!checksums.verify(file.name(), file.bytes(), file.checksum())) {
-                throw damaged(file, new IOException("it fails the checksum that its snapshot records"));
+            FileChecksum checksum = checksums.establish(file.name(), file.bytes());
+            if (checksum.adopted()) {
+                check(file, path -> FooterCheck.require(path, file, schema));
+                check(file, FooterCheck::requireSoundPages);
             }
-        } catch (FileNotFoundException unopened) {
-            if (disk.exists(file.name())) {
-                throw unopened;
+            return checksum;
+        } catch (ChecksumException damage) {
+            throw damaged(file, damage);
+        }
+    }
+
+    private void requireItsLength(SnapshotContents.File file) throws IOException {
+        try {
+            long length = checksums.length(file.name());
+            if (length != file.bytes()) {
+                throw damaged(file, new IOException("it has %,d bytes, not %,d".formatted(length, file.bytes())));
             }
-            throw damaged(file, unopened);
+        } catch (FileNotFoundException lost) {
+            throw damaged(file, lost);
         }
     }
 

@@ -1,12 +1,15 @@
 package hypercube.store.table;
 
+import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
@@ -43,7 +46,7 @@ record DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal, Map<String, Fi
     public InputFile newInputFile(String location) {
         try {
             String name = nameOf(location);
-            byte[] bytes = disk.read(name);
+            byte[] bytes = read(name);
             FileChecksum found = FileChecksum.of(bytes);
             if (!seal.isEmpty() && !found.confirms(seal.getOrDefault(name, FileChecksum.UNKNOWN))) {
                 throw new IllegalStateException(name + " fails its checksum");
@@ -52,6 +55,20 @@ record DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal, Map<String, Fi
             return new InMemoryInputFile(location, bytes);
         } catch (IOException failure) {
             throw new ReadFailure(failure);
+        }
+    }
+
+    /** A seal outranks a checksum file. */
+    private byte[] read(String name) throws IOException {
+        try {
+            return disk.read(name);
+        } catch (ChecksumException mismatch) {
+            if (seal.isEmpty()) {
+                throw mismatch;
+            }
+            try (InputStream in = DiskChecksums.of(disk).open(name)) {
+                return in.readAllBytes();
+            }
         }
     }
 

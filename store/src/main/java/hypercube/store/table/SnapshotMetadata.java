@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.collections4.map.LRUMap;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.Path;
@@ -65,7 +67,11 @@ public final class SnapshotMetadata {
     private final VersionHistory history;
     private final DiskChecksums checksums;
     private final DataFileVerifier verifier;
-    private final AtomicBoolean isMigrationDue = new AtomicBoolean(true);
+    private final AtomicBoolean isMigrating = new AtomicBoolean();
+    private final AtomicLong restoresSeen = new AtomicLong();
+    /** If one of these lacks checksums, reading it is no reason to migrate again. */
+    private volatile Set<Snapshot> migrated = Set.of();
+
     private final Map<Snapshot, SnapshotContents> contents =
             Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
     private final Map<String, Map<String, String[]>> hosts = Collections.synchronizedMap(new LRUMap<>(CACHED_FOLDERS));
@@ -117,11 +123,16 @@ public final class SnapshotMetadata {
     }
 
     public SnapshotContents read(Snapshot snapshot) throws IOException {
+        long restores = history.restoresSeen();
+        if (restoresSeen.getAndSet(restores) != restores) {
+            contents.clear();
+            migrated = Set.of();
+        }
         SnapshotContents table = contents.get(snapshot);
         if (table == null) {
             try {
                 StoredSnapshot stored = readStored(snapshot);
-                if (!stored.hasAllChecksums() && addMissingChecksums()) {
+                if (!stored.hasAllChecksums() && !migrated.contains(snapshot) && addMissingChecksums()) {
                     stored = readStored(snapshot);
                 }
                 table = stored.contents();
@@ -140,12 +151,27 @@ public final class SnapshotMetadata {
 
     /** Every file that a snapshot needs, its metadata included. */
     public Set<String> filesOf(Snapshot snapshot) throws IOException {
-        return checksumsOf(snapshot).keySet();
+        return checksumsOf(readStored(snapshot)).keySet();
     }
 
-    /** The same files, each with the checksum that a copy of it must have, as far as that is known. */
-    public Map<String, FileChecksum> checksumsOf(Snapshot snapshot) throws IOException {
-        StoredSnapshot stored = readStored(snapshot);
+    /** Adds the same files, each with the checksum that a copy of it must have. */
+    public void addChecksumsForCopy(Snapshot snapshot, Map<String, FileChecksum> files) throws IOException {
+        try {
+            StoredSnapshot stored = readStored(snapshot);
+            files.putAll(Maps.filterValues(checksumsOf(stored), FileChecksum::isKnown));
+            for (SnapshotContents.File file : stored.contents().files()) {
+                if (!files.containsKey(file.name())) {
+                    files.put(
+                            file.name(),
+                            verifier.establish(file, stored.contents().schema()));
+                }
+            }
+        } catch (FileNotFoundException missing) {
+            throw damaged(missing);
+        }
+    }
+
+    private static Map<String, FileChecksum> checksumsOf(StoredSnapshot stored) {
         Map<String, FileChecksum> files = new HashMap<>(stored.lists());
         files.put(stored.name(), FileChecksum.of(stored.json()));
         stored.contents().files().forEach(file -> files.put(file.name(), file.checksum()));
@@ -153,21 +179,22 @@ public final class SnapshotMetadata {
     }
 
     /**
-     * Runs the {@link ChecksumMigration} unless this process has done so or is doing so, and says whether it ran to its
-     * end. A failure is only logged, since the store can be used as it is.
+     * Runs the {@link ChecksumMigration} unless this process is doing so, and says whether it ran to its end. A failure is
+     * only logged, since the store can be used as it is.
      */
     public boolean addMissingChecksums() {
-        if (!isMigrationDue.getAndSet(false)) {
+        if (isMigrating.getAndSet(true)) {
             return false;
         }
         try {
-            new ChecksumMigration(history, this::readStored, verifier, checksums).run();
+            migrated = Set.copyOf(new ChecksumMigration(history, this::readStored, verifier, checksums).run());
             contents.clear();
             return true;
         } catch (IOException | RuntimeException failure) {
             LOG.warn("Cannot record the checksums of {}; will try again", disk.root(), failure);
-            isMigrationDue.set(true);
             return false;
+        } finally {
+            isMigrating.set(false);
         }
     }
 

@@ -22,7 +22,6 @@ public final class LoadTransaction implements AutoCloseable {
     private static final String DRAFTS = "drafts";
     private static final String LOADING = "loading-";
     private static final String BORROWS = "borrows-";
-    private static final String RESTORES = "restores";
     private static final Logger LOG = LoggerFactory.getLogger(LoadTransaction.class);
 
     private final StoreDisk disk;
@@ -87,19 +86,9 @@ public final class LoadTransaction implements AutoCloseable {
         history.readable(version);
     }
 
-    /** Whether an open transaction is writing files outside its own folder, so that none may be collected. */
-    public static boolean isAnyRestoring(StoreDisk disk, Set<String> open) throws IOException {
-        for (String id : open) {
-            if (disk.exists(DRAFTS + "/" + id + "/" + RESTORES)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Makes this the transaction of a restore. Returns a folder that lasts for as long as its right to publish. */
-    public String beginRestore() throws IOException {
-        String folder = DRAFTS + "/" + id + "/" + RESTORES;
+    /** A folder that lasts for as long as its right to publish. */
+    public String makeDraftFolder() throws IOException {
+        String folder = DRAFTS + "/" + id + "/files";
         disk.makeFolder(folder);
         return folder;
     }

@@ -3,6 +3,7 @@ package hypercube.store.version;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,23 +12,39 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.Strings;
+import org.apache.hadoop.fs.ChecksumException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The published versions: {@code versions/N} is the manifest of N, and {@code expired/N} says that its data may be
  * gone. The store never changes or deletes a manifest. So it can be cached, its key is remembered, and a load that slept
  * through newer versions can never take the number of an expired one. Only an operator who restores a backup does, which
  * shows in the newest manifest's time.
+ *
+ * <p>A missing manifest does not show that its version never was. So {@code versions/N.published} witnesses that N was
+ * published, and {@code expired/N} that N + 1 was. The empty store counts as version 0, whose mark outlives the loss of
+ * all that is in {@code versions}. A version with a witness and no manifest is CORRUPT_STORE to whoever needs it.
  */
 public final class VersionHistory {
     public static final String VERSIONS = "versions";
     public static final String EXPIRED = "expired";
 
+    /** Exists while a restore puts files and marks of expiry in place, ahead of their versions. */
+    public static final String RESTORING = EXPIRED + "/restoring";
+
+    private static final String PUBLISHED = ".published";
+    private static final Logger LOG = LoggerFactory.getLogger(VersionHistory.class);
+
     private final StoreDisk disk;
     private final Map<Long, LoadVersion> manifests = new ConcurrentHashMap<>();
     private final Map<String, Long> numbers = new ConcurrentHashMap<>();
     private final AtomicReference<SeenManifest> newestSeen = new AtomicReference<>(SeenManifest.NONE);
+    private final AtomicLong restores = new AtomicLong();
 
     private record SeenManifest(long number, Optional<Instant> modified) {
         static final SeenManifest NONE = new SeenManifest(0, Optional.empty());
@@ -37,20 +54,59 @@ public final class VersionHistory {
         this.disk = disk;
     }
 
-    /** The latest version's number, or 0. Costs three calls to the disk unless a load was published since the last call. */
+    /** The latest version's number, or 0. Costs four calls to the disk unless a load was published since the last call. */
     public long latest() throws IOException {
         disk.catchUp(VERSIONS);
         long seen = newestStillThere();
-        long latest = seen > 0 ? seen : numbersIn(VERSIONS).stream().reduce(0L, Math::max);
-        while (disk.exists(manifestOf(latest + 1))) {
-            latest++;
-        }
+        return seen == 0 || disk.exists(manifestOf(seen + 1)) || disk.exists(witnessOf(seen + 1))
+                ? searchBeyond(seen)
+                : seen;
+    }
+
+    /** Like {@link #latest}, but sees past any gap, at the cost of two listings. Whoever publishes or deletes needs this. */
+    public long latestByListing() throws IOException {
+        disk.catchUp(VERSIONS);
+        return searchBeyond(newestStillThere());
+    }
+
+    private long searchBeyond(long seen) throws IOException {
+        long latest = Math.max(seen, newestWitnessed());
         if (latest > seen) {
             disk.catchUp(VERSIONS); // Nobody may read a version that a crash could still take back.
             var found = new SeenManifest(latest, disk.modified(manifestOf(latest)));
             newestSeen.updateAndGet(known -> known.number() > found.number() ? known : found);
         }
         return latest;
+    }
+
+    /** Each witness is looked at before what it speaks of, so that a load which goes on meanwhile never looks lost. */
+    private long newestWitnessed() throws IOException {
+        List<String> expired = namesIn(EXPIRED);
+        List<String> published = namesIn(VERSIONS).stream()
+                .map(name -> Strings.CS.removeEnd(name, PUBLISHED))
+                .toList();
+        long newest = numbersAmong(published).stream().reduce(0L, Math::max);
+        if (expired.stream().anyMatch(name -> RESTORING.equals(EXPIRED + "/" + name))) {
+            return newest;
+        }
+        newest = numbersAmong(expired).stream().map(number -> number + 1).reduce(newest, Math::max);
+        // A load makes the folder of the versions before that of its files.
+        return newest == 0 && !disk.list(LoadTransaction.DATA).isEmpty() && !disk.exists(VERSIONS) ? 1 : newest;
+    }
+
+    /** Leaves the witnesses of a version whose manifest is durable. It stays published if that fails. */
+    public void witness(long number) {
+        try {
+            if (!disk.exists(witnessOf(number))) {
+                disk.touch(witnessOf(number));
+                disk.sync(VERSIONS);
+            }
+            if (!disk.exists(EXPIRED + "/0")) {
+                expire(0);
+            }
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("Cannot mark version {} as published; the next load or expiry will", number, failure);
+        }
     }
 
     /** The newest version that has been seen. If a backup has been restored since, all is forgotten, and it is 0. */
@@ -61,12 +117,19 @@ public final class VersionHistory {
             return seen.number();
         }
         manifests.clear();
+        restores.incrementAndGet();
         newestSeen.compareAndSet(seen, SeenManifest.NONE);
         return 0;
     }
 
-    /** False if this version was read before a backup was restored. It does not ask the disk. */
-    boolean remembers(LoadVersion version) {
+    /** Grows whenever a restore is noticed. It does not ask the disk. */
+    public long restoresSeen() {
+        return restores.get();
+    }
+
+    /** False if this version was read before a backup was restored. Costs one call to the disk. */
+    boolean remembers(LoadVersion version) throws IOException {
+        newestStillThere();
         return version.equals(manifests.get(version.number()));
     }
 
@@ -77,13 +140,13 @@ public final class VersionHistory {
 
     /** A version that has not expired. */
     public LoadVersion readable(long number) throws IOException {
-        if (number < 1 || (number > newestStillThere() && number > latest())) {
+        if (number < 1 || (number > newestStillThere() && number > latestByListing())) {
             long latest = latest();
             String instead = latest == 0 ? "nothing has been loaded yet" : "the latest is " + latest;
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "There is no version %d; %s.".formatted(number, instead));
         }
-        if (disk.exists(EXPIRED + "/" + number)) {
+        if (disk.exists(EXPIRED + "/" + number) && number < latestByListing()) {
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "Version %d has expired; the latest is %d.".formatted(number, latest()));
         }
@@ -93,11 +156,11 @@ public final class VersionHistory {
     /** The versions that have not expired, oldest first. */
     public List<LoadVersion> readable() throws IOException {
         // In this order, the list holds at least the version that was the latest when it was made.
-        Set<Long> expired = numbersIn(EXPIRED);
-        long latest = latest();
+        Set<Long> expired = numbersAmong(namesIn(EXPIRED));
+        long latest = latestByListing();
         List<LoadVersion> versions = new ArrayList<>();
         for (long number = 1; number <= latest; number++) {
-            if (!expired.contains(number)) {
+            if (number == latest || !expired.contains(number)) {
                 versions.add(manifest(number));
             }
         }
@@ -109,6 +172,7 @@ public final class VersionHistory {
         for (long number = latest(); number > 0; number--) {
             if (manifest(number).key().equals(Optional.of(key))) {
                 disk.sync(VERSIONS); // Its own load may have died just before doing so.
+                witness(number);
                 return Optional.of(manifest(number));
             }
         }
@@ -134,15 +198,43 @@ public final class VersionHistory {
     public LoadVersion manifest(long number) throws IOException {
         LoadVersion version = manifests.get(number);
         if (version == null) {
-            version = VersionManifest.decode(disk.read(manifestOf(number)))
-                    .filter(decoded -> decoded.number() == number)
-                    .orElseThrow(() -> new CodedException(
-                            ErrorCode.CORRUPT_STORE,
-                            "%s is damaged; restore it from a backup.".formatted(disk.path(manifestOf(number)))));
+            version = decode(number, read(number));
             manifests.put(number, version);
             numbers.put(version.load(), number);
         }
         return version;
+    }
+
+    /** The bytes of such a version's manifest as they are on the disk now, verified. */
+    public byte[] storedManifest(long number) throws IOException {
+        byte[] bytes = read(number);
+        decode(number, bytes);
+        return bytes;
+    }
+
+    private byte[] read(long number) throws IOException {
+        try {
+            return disk.read(manifestOf(number));
+        } catch (ChecksumException damage) {
+            throw corrupt(number, "damaged");
+        } catch (FileNotFoundException unopened) {
+            if (disk.exists(manifestOf(number))) {
+                throw unopened;
+            }
+            throw corrupt(number, "lost");
+        }
+    }
+
+    private LoadVersion decode(long number, byte[] manifest) {
+        return VersionManifest.decode(manifest)
+                .filter(decoded -> decoded.number() == number)
+                .orElseThrow(() -> corrupt(number, "damaged"));
+    }
+
+    private CodedException corrupt(long number, String how) {
+        return new CodedException(
+                ErrorCode.CORRUPT_STORE,
+                "%s is %s; restore it from a backup.".formatted(disk.path(manifestOf(number)), how));
     }
 
     void expire(long number) throws IOException {
@@ -155,9 +247,16 @@ public final class VersionHistory {
         return VERSIONS + "/" + number;
     }
 
-    private Set<Long> numbersIn(String folder) throws IOException {
-        return disk.list(folder).stream()
-                .map(StoreDisk.Entry::name)
+    public static String witnessOf(long number) {
+        return manifestOf(number) + PUBLISHED;
+    }
+
+    private List<String> namesIn(String folder) throws IOException {
+        return disk.list(folder).stream().map(StoreDisk.Entry::name).toList();
+    }
+
+    private static Set<Long> numbersAmong(List<String> names) {
+        return names.stream()
                 .filter(name -> name.matches("[0-9]{1,18}"))
                 .map(Long::valueOf)
                 .collect(Collectors.toSet());

@@ -41,7 +41,7 @@ public final class VersionPins {
         this.leases = leases;
     }
 
-    /** Costs nothing if this process has pinned the version already. */
+    /** Costs one call to the disk if this process has pinned the version already. */
     public VersionPin pin(long number) throws IOException {
         SharedPin shared = shares.get(number);
         if (shared != null && history.remembers(shared.version()) && shared.join()) {
