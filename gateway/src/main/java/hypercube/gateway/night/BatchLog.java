@@ -55,8 +55,7 @@ final class BatchLog {
         this.clock = clock;
         this.page = new ReportPage(names.size());
         this.runningSince = clock.instant();
-        this.start = Instant.ofEpochMilli(earlier.map(BatchSummary::startedEpochMillis)
-                .orElse(Objects.requireNonNullElse(terms.startedEpochMillis(), clock.millis())));
+        this.start = startOf(terms, clock, earlier);
         this.takeovers = earlier.filter(night -> terms.id().equals(night.id()))
                 .map(night -> night.takeovers() + 1)
                 .orElse(0);
@@ -66,6 +65,11 @@ final class BatchLog {
         earlier.ifPresent(night -> runaways.addAll(night.runaways()));
         names.forEach(name -> entries.put(name, BatchQueryRecord.waiting(name, List.of())));
         earlier.ifPresent(night -> night.queries().forEach(query -> entries.replace(query.name(), carriedOver(query))));
+    }
+
+    static Instant startOf(BatchOptions terms, InstantSource clock, Optional<BatchSummary> earlier) {
+        return Instant.ofEpochMilli(earlier.map(BatchSummary::startedEpochMillis)
+                .orElse(Objects.requireNonNullElse(terms.startedEpochMillis(), clock.millis())));
     }
 
     BatchContext context() {

@@ -96,7 +96,7 @@ final class BatchRunner {
         }
         folder.save(summary);
         if (summary.error() == null) {
-            unpin();
+            unpin(summary.startedEpochMillis());
         }
         if (logbook.deadline().isPresent()) {
             logbook.note("Ended at "
@@ -126,37 +126,46 @@ final class BatchRunner {
 
     /** Of nights that begin together, one writes the first log. The others go on as if they resumed that one. */
     private BatchLog begin(InstantSource clock) throws IOException {
-        BatchContext context = pin(folder.log());
+        Optional<BatchSummary> earlier = folder.log();
+        var now = InstantSource.fixed(clock.instant());
+        long started = BatchLog.startOf(night.options(), now, earlier).toEpochMilli();
+        BatchContext context = pin(started, earlier);
         folder.claim();
-        var proposed = new BatchLog(context, night.options(), clock, night.names(), Optional.empty());
+        var proposed = new BatchLog(context, night.options(), now, night.names(), Optional.empty());
         folder.writeIfAbsent(BatchSummary.FILE, Json.write(proposed.soFar().unowned()));
         Optional<BatchSummary> found = folder.log();
         BatchSummary first = found.orElseThrow(
                 () -> new CodedException(ErrorCode.FAILED, folder + " was removed as the night began."));
-        if (!context.load().equals(first.load())) {
-            context = pin(found);
+        if (started != first.startedEpochMillis()) {
+            unpin(started);
+        }
+        if (started != first.startedEpochMillis() || !context.load().equals(first.load())) {
+            context = pin(first.startedEpochMillis(), found);
         }
         var resumed = new BatchLog(context, night.options(), clock, night.names(), found);
         folder.save(resumed.soFar());
         return resumed;
     }
 
-    private BatchContext pin(Optional<BatchSummary> earlier) {
+    private BatchContext pin(long started, Optional<BatchSummary> earlier) {
         earlier.ifPresent(log -> night.askedVersion().ifPresent(asked -> requireSameVersion(log, asked)));
         BatchContext context =
-                engine.pin(pinName(), earlier.map(BatchSummary::version).or(night::askedVersion));
+                engine.pin(pinName(started), earlier.map(BatchSummary::version).or(night::askedVersion));
         earlier.ifPresent(log -> requireSameStore(log, context));
         return context;
     }
 
-    /** The pin outlives gateways, so an unfinished night finds its version for another day. */
-    private String pinName() {
-        return "night " + folder;
+    /**
+     * The pin outlives gateways, so an unfinished night finds its version for another day. Its first start tells it from a
+     * night in a folder of the same name on another client.
+     */
+    private String pinName(long startedEpochMillis) {
+        return "night " + folder + " " + startedEpochMillis;
     }
 
-    private void unpin() {
+    private void unpin(long started) {
         try {
-            engine.unpin(pinName());
+            engine.unpin(pinName(started));
         } catch (RuntimeException leftToLapse) {
             // Every result is published; the version is only kept a little longer than it need be.
         }
@@ -242,8 +251,9 @@ final class BatchRunner {
             }
             if (renewing.isDone() && !logbook.clock().instant().isBefore(renewed.plus(pinRenewal))) {
                 renewed = logbook.clock().instant();
-                renewing = attempt(() ->
-                        engine.pin(pinName(), Optional.of(logbook.context().version())));
+                renewing = attempt(() -> engine.pin(
+                        pinName(logbook.soFar().startedEpochMillis()),
+                        Optional.of(logbook.context().version())));
             }
         }
         if (stopped.isDone()) {

@@ -147,6 +147,26 @@ class NightProceduresTest {
         }
     }
 
+    /** Moving the first night's folder away stands for its being on another client. */
+    @Test
+    void aNightThatEndsLeavesThePinOfAnotherWithTheSamePath(@TempDir Path elsewhere) throws Exception {
+        Set<File> others = pins();
+        var unfinished = detached(Map.of("endless", ENDLESS.formatted(5)));
+        RunningNight running = new NightRegistry(Duration.ofDays(1)).submit(unfinished, () -> engineOf(unfinished), 1);
+        running.detach();
+        running.cancel(new CodedFailure(ErrorCode.CANCELLED, "It will be resumed."));
+        Set<File> own = Sets.difference(pins(), others);
+        assertEquals(1, own.size());
+        Files.move(out, elsewhere.resolve("out"));
+        Files.createDirectory(out);
+
+        var other = detached(Map.of("short", "FROM t"));
+        new NightRegistry(Duration.ofDays(1))
+                .submit(other, () -> engineOf(other), 1)
+                .attend("");
+        assertEquals(own, Sets.difference(pins(), others));
+    }
+
     /** Two registries stand for a deposed gateway and its successor. */
     @Test
     void theWaitForATakeoverEndsWhenAnotherGatewayEndsTheNight(@TempDir Path kept) throws Exception {
