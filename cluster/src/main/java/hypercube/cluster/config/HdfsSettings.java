@@ -23,6 +23,8 @@ public final class HdfsSettings {
 
     public static final String URL = "hdfs://" + SERVICE;
 
+    public static final String STORE = URL + "/hypercube";
+
     static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
 
     /** The class is given by name, since only HDFS's own daemons can load it. */
@@ -73,6 +75,11 @@ public final class HdfsSettings {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the supervisor is stopping");
         }
+    }
+
+    /** For a command that uses the store from beside a machine. */
+    public static Configuration ofClient(NodeContext context) {
+        return of(context, DaemonRole.NODE).addTo(new Configuration());
     }
 
     /** The file in which a NameNode finds the DataNodes that it is to decommission. */

@@ -78,7 +78,7 @@ public final class SparkSettings {
                 .set("spark.executor.logs.rolling.strategy", "size")
                 .set("spark.executor.logs.rolling.maxSize", 32 << 20)
                 .set("spark.executor.logs.rolling.maxRetainedFiles", 1)
-                .set("spark.hypercube.store", HdfsSettings.URL + "/hypercube")
+                .set("spark.hypercube.store", HdfsSettings.STORE)
                 .set("spark.hypercube.gateway.name", machine.name())
                 .set("spark.hypercube.gateway.host", machine.address())
                 .set("spark.hypercube.gateway.port", spec.port(Port.GATEWAY))

@@ -39,6 +39,7 @@ public final class NameNodeDaemon implements Daemon {
     private final DrainedDataNodes drained;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
+    private Process process;
 
     public NameNodeDaemon(NodeContext context, NodeStatusClient statusClient, ClusterFileWatcher latest) {
         this.latest = latest;
@@ -68,6 +69,9 @@ public final class NameNodeDaemon implements Daemon {
         } else if (statusClient.haveLeader(DaemonRole.NAMENODE) && copyImage()) {
             return start();
         } else if (replica().isEmpty()) {
+            NotReadyException.unless(
+                    !statusClient.haveLeader(DaemonRole.NAMENODE),
+                    "its disk is empty, and copying the leader's image has failed; see its log");
             throw NotReadyException.emptyDisk();
         }
         NotReadyException.unless(answering > journals / 2, "it needs a majority of the journals");
@@ -101,9 +105,22 @@ public final class NameNodeDaemon implements Daemon {
     }
 
     @Override
+    public void started(Process started) {
+        process = started;
+    }
+
+    @Override
     public DaemonHealth examine() throws IOException {
         images.flush();
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
+        var folderState = NameFolderState.of(
+                jmx.read("NameNode", "NameNodeInfo", "NameDirStatuses"),
+                folder.toFile().getUsableSpace(),
+                images.newestBytes());
+        if (folderState == NameFolderState.NEEDS_RESTART) {
+            process.destroyForcibly();
+            throw new IOException("it has given up its folder, and is restarted to take it back");
+        }
         var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
         List<Machine> draining = drained.tell(latest.get().draining());
         var files = jmx.read("NameNode", "FSNamesystemState");
@@ -115,6 +132,9 @@ public final class NameNodeDaemon implements Daemon {
             safeMode.stillOn(files.path("NumLiveDataNodes").asInt());
             health = DaemonHealth.of(
                     DaemonHealth.State.JOINING, "in safe mode until DataNodes have reported all blocks");
+        } else if (folderState == NameFolderState.NEEDS_ROOM) {
+            health = DaemonHealth.of(
+                    DaemonHealth.State.MENDING, "it keeps no image of the file tree until its disk has room");
         } else {
             long counted = files.path("LowRedundancyBlocks").asLong()
                     + files.path("PendingReconstructionBlocks").asLong();

@@ -24,6 +24,14 @@ record NameNodeImages(Path folder) {
         }
     }
 
+    /** 0 if there is none. */
+    long newestBytes() throws IOException {
+        return newestFirst().stream()
+                .findFirst()
+                .map(image -> image.toFile().length())
+                .orElse(0L);
+    }
+
     /** Returns whether an intact image is left. The torn ones are kept under another name. */
     boolean setTornAside() throws IOException {
         for (var image : newestFirst()) {

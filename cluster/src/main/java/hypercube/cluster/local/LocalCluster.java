@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hypercube.cluster.ClusterAdmin;
 import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.InstalledBuild;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
@@ -58,7 +59,10 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         return Files.exists(file) ? Optional.of(new LocalCluster(file, ClusterFile.read(file))) : Optional.empty();
     }
 
-    /** Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. */
+    /**
+     * Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. A new cluster takes
+     * over the home's {@link EmbeddedStore}.
+     */
     public static ClusterStatus up(Path home, LocalClusterOptions options, Consumer<String> notes)
             throws IOException, InterruptedException {
         if (!Files.exists(home)) {
@@ -69,6 +73,11 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         try (var turn = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE)) {
             turn.lock();
             var local = shaped(home, options);
+            var embedded = new EmbeddedStore(home);
+            boolean hasOwnStore = !local.spec.sparkSettings().containsKey("spark.hypercube.store");
+            if (hasOwnStore && Files.exists(home.resolve(UNFORMATTED))) {
+                embedded.retire();
+            }
             var started = new ArrayList<StartedNode>();
             for (var machine : local.spec.machines()) {
                 var log = LogTailer.fromEnd(local.spec.folders(machine).log(DaemonRole.NODE));
@@ -80,6 +89,10 @@ public record LocalCluster(Path file, ClusterSpec spec) {
             }
             var status = cluster.await(notes);
             Files.deleteIfExists(home.resolve(UNFORMATTED));
+            if (hasOwnStore) {
+                var context = new NodeContext(local.spec, local.spec.machines().get(0), InstalledBuild.current());
+                embedded.copyInto(HdfsSettings.STORE, HdfsSettings.ofClient(context), notes);
+            }
             return status;
         }
     }
@@ -122,7 +135,9 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         }
     }
 
+    /** Fails until the cluster has all of this home's versions. */
     public List<String> gatewayUrls() {
+        new EmbeddedStore(file.getParent()).requireNotMoving();
         return spec.gatewayUrls();
     }
 
