@@ -8,6 +8,6 @@
 
 **Fix.** `backup` verifies the bytes that it copies, and gives a file without a checksum the migration's checks. A lost file is `CORRUPT_STORE`. A repeated `restore` succeeds only if the store has the same versions and every file is sound.
 
-**Test.** `LostManifestTest.aBackupTakesNoManifestThatWasDamagedSinceItWasRead`, `SavedStoresTest.aFileThatTheMigrationFindsDamagedIsNotBackedUp` and `BackupTest.aRestoreThatMendsNothingDoesNotSayThatItHas`.
+**Test.** `LostManifestTest.aBackupTakesNoManifestThatWasDamagedSinceItWasRead`, `SavedStoresTest.aFileThatTheMigrationFindsDamagedIsNotBackedUp` and `BackupTest`.
 
 **Cost.** A repeated `restore` reads the whole store.

@@ -15,6 +15,7 @@ import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -140,7 +141,15 @@ public final class Store {
 
     /** A file of an {@link Inventory}. */
     public InputStream open(String name) throws IOException {
-        return DiskChecksums.of(disk).open(Inventory.requireStoredFile(name));
+        try {
+            return DiskChecksums.of(disk).open(Inventory.requireStoredFile(name));
+        } catch (FileNotFoundException unopened) {
+            if (disk.exists(name)) {
+                throw unopened;
+            }
+            throw new CodedException(
+                    ErrorCode.CORRUPT_STORE, "The file %s is lost.".formatted(disk.path(name)), unopened);
+        }
     }
 
     /** Fills this store, which must be empty, with one version of a backup or with all. It may be repeated. */

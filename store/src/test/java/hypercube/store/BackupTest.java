@@ -75,15 +75,18 @@ class BackupTest {
     void aRestoreThatMendsNothingDoesNotSayThatItHas() throws IOException {
         Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
         it.store().backUp(Optional.empty(), copy);
-        for (String file : it.dataFiles()) {
-            if (file.endsWith(".parquet")) {
-                it.disk().delete(file);
-            }
-        }
+        deleteDataFiles();
         assertFails(
                 ErrorCode.OUTPUT_EXISTS,
                 "only into an empty one",
                 () -> it.store().restore(copy, Optional.empty()));
+    }
+
+    @Test
+    void aStoreThatHasLostADataFileIsNotBackedUp() throws IOException {
+        deleteDataFiles();
+        Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.store().backUp(Optional.empty(), copy));
     }
 
     @Test
@@ -109,6 +112,14 @@ class BackupTest {
 
     private void load(Store into, int day) {
         into.load(it.spark(), Fixture.request(APPEND, "day" + day, "t=" + it.csv("day\n" + day + "\n")));
+    }
+
+    private void deleteDataFiles() throws IOException {
+        for (String file : it.dataFiles()) {
+            if (file.endsWith(".parquet")) {
+                it.disk().delete(file);
+            }
+        }
     }
 
     private void restore() throws IOException {

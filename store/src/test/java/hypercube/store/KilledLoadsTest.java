@@ -80,7 +80,7 @@ class KilledLoadsTest {
             String name = "racer" + racer;
             racers.add(threads.submit(() -> {
                 for (int life = 0; life < LIVES; life++) {
-                    liveAndDie(it, name + "-" + life, 100 + random.nextInt(400));
+                    liveAndDie(it, name + "-" + life, 200 + random.nextInt(800));
                 }
                 return null;
             }));
