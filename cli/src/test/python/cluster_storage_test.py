@@ -16,12 +16,13 @@ class AHomeWithLoads(unittest.TestCase):
         cls.home = cls.cluster.folder / "home"
         cls.append("days", 1)
         cls.addClassCleanup(cls.cluster.run, "down")
-        cls.cluster.up("--machines=3", "--cores=2", "--memory=512m", "--set=gateway.memory=1g", "--set=dfs.ha.log-roll.period=3s")
+        settings = ("--set=gateway.memory=1g", "--set=dfs.ha.log-roll.period=3s")
+        cls.cluster.up("--machines=3", "--cores=2", "--memory=512m", *settings)
 
     @classmethod
     def command(cls, *words):
-        done = subprocess.run([LAUNCHER, *words, "--home", cls.home, "--json"], stdout=subprocess.PIPE, text=True, timeout=900)
-        return json.loads(done.stdout)
+        command = [LAUNCHER, *words, "--home", cls.home, "--json"]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=900).stdout)
 
     @classmethod
     def append(cls, table, day):
@@ -51,7 +52,8 @@ class AHomeWithLoads(unittest.TestCase):
             return in_the_way.is_dir()
 
         self.cluster.wait_until(block)
-        self.cluster.wait_until(lambda: "Error reported on storage directory" in (disk / "logs/namenode.log").read_text())
+        log = disk / "logs/namenode.log"
+        self.cluster.wait_until(lambda: "Error reported on storage directory" in log.read_text())
         with contextlib.suppress(FileNotFoundError):
             in_the_way.rmdir()
         self.cluster.wait_until(lambda: not self.cluster.processes(pid=leader["pid"]))
