@@ -9,9 +9,17 @@ import hypercube.core.error.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.Type;
@@ -65,6 +73,43 @@ class ForeignParquetTest {
         }
         editFooter(file, footer -> footer.getSchema().get(1).setRepetition_type(FieldRepetitionType.REQUIRED));
         assertFails(ErrorCode.CORRUPT_FILE, "ids may be NULL", () -> it.replace("t=" + file));
+    }
+
+    @Test
+    void durationsInAnyUnitBecomeIntervals() throws Exception {
+        for (TimeUnit unit : TimeUnit.values()) {
+            long count = java.util.concurrent.TimeUnit.valueOf(unit + "S").convert(Duration.ofSeconds(90));
+            it.append("t=" + durations(count, unit));
+        }
+        assertEquals(List.of("[PT1M30S,4]"), it.rows("SELECT delay, count(*) FROM t GROUP BY 1"));
+        Path finer = durations(1, TimeUnit.NANOSECOND);
+        assertFails(ErrorCode.UNSUPPORTED_INPUT, "finer than a microsecond", () -> it.append("t=" + finer));
+    }
+
+    private Path durations(long count, TimeUnit unit) throws Exception {
+        Path file = write(unit + "-" + count, "SELECT %d::BIGINT AS delay".formatted(count), "");
+        editFooter(file, footer -> {
+            footer.getSchema().get(1).unsetConverted_type();
+            footer.getSchema().get(1).unsetLogicalType();
+            byte[] note =
+                    new Schema(List.of(Field.nullable("delay", new ArrowType.Duration(unit)))).serializeAsMessage();
+            footer.addToKey_value_metadata(
+                    new KeyValue("ARROW:schema").setValue(Base64.getEncoder().encodeToString(note)));
+        });
+        return file;
+    }
+
+    @Test
+    void aDecimalOfMoreThan38DigitsIsRefusedWithItsColumn() throws Exception {
+        Path file = write("a", "SELECT 'x'::BLOB AS amount", "");
+        editFooter(
+                file,
+                footer -> footer.getSchema()
+                        .get(1)
+                        .setConverted_type(ConvertedType.DECIMAL)
+                        .setPrecision(76)
+                        .setScale(38));
+        assertFails(ErrorCode.UNSUPPORTED_INPUT, "DECIMAL(76,38) in amount", () -> it.replace("t=" + file));
     }
 
     @ParameterizedTest

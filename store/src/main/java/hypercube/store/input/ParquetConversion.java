@@ -12,6 +12,7 @@ import static org.apache.spark.sql.functions.regexp_replace;
 import static org.apache.spark.sql.functions.timestamp_micros;
 import static org.apache.spark.sql.functions.when;
 
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
@@ -43,15 +44,30 @@ sealed interface ParquetConversion {
     }
 
     /** pandas writes nanoseconds by default. Spark keeps microseconds, so the rest must be zero. */
+    private static Column micros(String name, String what) {
+        Column nanos = InputSchema.named(name);
+        String tooFine = "The column %s has %s finer than a microsecond; round them first.".formatted(name, what);
+        Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".")));
+        return when(nanos.mod(1000).notEqual(0), refusal).otherwise(quotient(nanos, 1000));
+    }
+
     record NanosToMicros(DataType type) implements ParquetConversion {
         @Override
         public Column convert(String name) {
-            Column nanos = InputSchema.named(name);
-            String tooFine = "The column %s has timestamps finer than a microsecond; round them first.".formatted(name);
-            Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".")));
-            return when(nanos.mod(1000).notEqual(0), refusal)
-                    .otherwise(timestamp_micros(quotient(nanos, 1000)))
-                    .cast(type);
+            return timestamp_micros(micros(name, "timestamps")).cast(type);
+        }
+    }
+
+    record DurationToInterval(org.apache.arrow.vector.types.TimeUnit unit) implements ParquetConversion {
+        @Override
+        public Column convert(String name) {
+            Column count = InputSchema.named(name);
+            return switch (unit) {
+                case SECOND -> lit(Duration.ofSeconds(1)).multiply(count);
+                case MILLISECOND -> lit(Duration.ofMillis(1)).multiply(count);
+                case MICROSECOND -> lit(Duration.ofNanos(1000)).multiply(count);
+                case NANOSECOND -> lit(Duration.ofNanos(1000)).multiply(micros(name, "durations"));
+            };
         }
     }
 

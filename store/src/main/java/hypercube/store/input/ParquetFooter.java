@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -24,7 +25,11 @@ import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.io.SeekableInputStream;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.execution.datasources.DataSourceUtils;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
@@ -32,6 +37,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DayTimeIntervalType;
+import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.LongType;
 import org.apache.spark.sql.types.StringType;
@@ -75,7 +81,8 @@ record ParquetFooter(
                 .flatMap(rowGroup -> rowGroup.getColumns().stream())
                 .toList();
         requireOneFile(file, chunks, in);
-        Map<String, ParquetConversion> conversions = conversionsOf(file, stored);
+        Map<String, ParquetConversion> conversions = conversionsOf(
+                file, stored, ArrowDurations.in(footer.getFileMetaData().getKeyValueMetaData()));
         return new ParquetFooter(
                 file,
                 new InputSchema(file.getPath().toString(), schemaOf(file, footer, converter)),
@@ -164,13 +171,24 @@ record ParquetFooter(
                 || noted instanceof StringType && stored instanceof StringType;
     }
 
-    private static Map<String, ParquetConversion> conversionsOf(FileStatus file, MessageType stored) {
+    private static Map<String, ParquetConversion> conversionsOf(
+            FileStatus file, MessageType stored, ArrowDurations durations) {
         Map<String, ParquetConversion> conversions = new HashMap<>();
         for (ColumnDescriptor column : stored.getColumns()) {
             String name = column.getPath()[0];
-            ParquetConversion.of(column.getPrimitiveType()).ifPresent(conversion -> {
+            PrimitiveType type = column.getPrimitiveType();
+            LogicalTypeAnnotation annotation = type.getLogicalTypeAnnotation();
+            if (annotation instanceof DecimalLogicalTypeAnnotation decimal
+                    && decimal.getPrecision() > DecimalType.MAX_PRECISION()) {
+                throw unsupported(file, annotation + " in " + name);
+            }
+            boolean isBareLong = annotation == null && type.getPrimitiveTypeName() == PrimitiveTypeName.INT64;
+            Optional<ParquetConversion> needed = isBareLong
+                    ? durations.unitIn(name).map(ParquetConversion.DurationToInterval::new)
+                    : ParquetConversion.of(type);
+            needed.ifPresent(conversion -> {
                 if (column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0) {
-                    throw unsupported(file, column.getPrimitiveType().getLogicalTypeAnnotation() + " inside " + name);
+                    throw unsupported(file, (isBareLong ? "a duration" : annotation) + " inside " + name);
                 }
                 conversions.put(name, conversion);
             });
