@@ -42,11 +42,27 @@ final class CsvArguments {
 
     @Option(
             names = "--footer",
-            paramLabel = "ROWS",
+            paramLabel = "LINES",
             description =
-                    "CSV: leave out this many rows at the end of each file. 0 keeps a row that looks like a total.")
+                    "CSV: leave out this many lines at the end of each file. 0 keeps a row that looks like a total.")
     void footer(String value) {
         given.put("footer", value);
+    }
+
+    @Option(
+            names = "--skip",
+            paramLabel = "TEXTS",
+            description = "CSV: leave out the rows that have one of these fields, such as 'Subtotal,* Total'.")
+    void skip(String value) {
+        given.put("skip", value);
+    }
+
+    @Option(
+            names = "--quotes",
+            paramLabel = "STYLE",
+            description = "CSV: doubled as in RFC 4180, backslash as Spark writes them, or none if quotes are text.")
+    void quotes(String value) {
+        given.put("quotes", value);
     }
 
     @Option(

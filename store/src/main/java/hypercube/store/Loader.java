@@ -10,6 +10,7 @@ import hypercube.store.input.FileListing;
 import hypercube.store.input.InputSchema;
 import hypercube.store.input.LoadInput;
 import hypercube.store.input.ReadErrorClassifier;
+import hypercube.store.input.StoredColumns;
 import hypercube.store.table.DataFileWriter;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadTransaction;
@@ -81,12 +82,12 @@ record Loader(VersionPublisher publisher) {
         Map<String, LoadInput> inputs = new TreeMap<>();
         try (VersionPin latest = publisher.pins().pinLatest().orElse(null)) {
             for (String table : listings.keySet()) {
-                Optional<InputSchema> columns = appendedTo(
-                                load,
-                                table,
-                                latest == null ? Map.of() : latest.version().tables())
-                        .map(old -> columnsOf(load, table, old));
-                inputs.put(table, LoadInput.read(spark, listings.get(table), columns, load.csv()));
+                Optional<SnapshotContents> old = appendedTo(
+                        load,
+                        table,
+                        latest == null ? Map.of() : latest.version().tables());
+                Optional<InputSchema> columns = old.map(contents -> columnsOf(load, table, contents));
+                inputs.put(table, LoadInput.read(spark, listings.get(table), columns, stored(old), load.csv()));
             }
         }
         for (String column : load.csv().types().fieldNames()) {
@@ -97,6 +98,15 @@ record Loader(VersionPublisher publisher) {
             }
         }
         return inputs;
+    }
+
+    private StoredColumns stored(Optional<SnapshotContents> table) {
+        return new StoredColumns(
+                table.map(SnapshotContents::files).orElse(List.of()).stream()
+                        .filter(file -> file.rows() > 0)
+                        .map(file -> publisher.disk().path(file.name()))
+                        .toList(),
+                publisher.disk().hadoop());
     }
 
     private LoadVersion publish(LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction transaction)

@@ -143,7 +143,8 @@ class CsvAsSavedTest {
         it.replace("t=" + it.csv("id,amount\n1,0.125\n"));
         String plain = "t=" + it.csv("id,amount\n2,1.250\n");
         String german = "t=" + it.csv("id;amount\n3;2,5\n");
-        assertFails(MALFORMED_CSV, "'1.250'", () -> it.append(plain, german));
+        it.append(plain, german);
+        assertEquals(List.of("[1,0.125]", "[2,1.250]", "[3,2.500]"), it.rows("FROM t"));
     }
 
     @Test

@@ -83,10 +83,10 @@ class CsvOptionsTest {
     }
 
     @Test
-    void numbersThatMayBeDatesGetANote() {
-        assertEquals(
-                List.of("The column day was loaded as numbers. If they are a spreadsheet's dates, save them as dates."),
-                append(it.csv("zip,day,days\n46052,46052,3\n"), Map.of()).notes());
+    void numbersThatMayBeDatesNeedTheirType() {
+        Path file = it.csv("zip,day,days\n46052,46052,3\n");
+        assertFails(MALFORMED_CSV, "--types 'day BIGINT'", () -> append(file, Map.of()));
+        assertEquals(1, append(file, Map.of("types", "day BIGINT")).rows());
     }
 
     @Test
@@ -127,6 +127,8 @@ class CsvOptionsTest {
         "date_format,dd/mm/yyyy",
         "date_format,d/M/yyyy hh:mm",
         "decimal,x",
+        "quotes,single",
+        "skip,''",
         "unit,1"
     })
     void aBadOptionIsRefusedByName(String option, String value) {

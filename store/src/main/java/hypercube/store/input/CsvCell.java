@@ -19,4 +19,8 @@ record CsvCell(CsvFile file, long line, String column, String text) implements S
     CodedException refused(String why) {
         return file.malformed(line, "%s in the column %s %s".formatted(quoted(), column, why));
     }
+
+    CodedException refusedUnlessText(String why) {
+        return refused("%s, or keep the column as text with %s".formatted(why, typeOption("STRING")));
+    }
 }

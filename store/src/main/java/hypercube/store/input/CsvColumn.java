@@ -4,11 +4,14 @@ import hypercube.core.error.CodedException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DateType;
 import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
 
@@ -25,6 +28,12 @@ record CsvColumn(String name, DataType type, List<CsvNotation> notations, boolea
     private static final Pattern WHOLE_LIKE_A_CODE =
             Pattern.compile("\\+\\d+|\\d+[eE]\\d+|\\(\\d+\\)|\\d+-|\\d+ [\\d ]+");
 
+    /** With more digits, the number may have been rounded on its way through a double. */
+    private static final Pattern WHOLE_WITH_ZEROS = Pattern.compile("(-?\\d{1,15})\\.0+");
+
+    private static final Pattern THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}\\.000");
+    private static final Pattern MIDNIGHT = Pattern.compile("[T ]00:00(?::00(?:\\.0+)?)?$");
+
     static boolean isText(DataType type) {
         return type instanceof StringType || type instanceof BinaryType;
     }
@@ -38,9 +47,6 @@ record CsvColumn(String name, DataType type, List<CsvNotation> notations, boolea
         if (CsvValue.meansMissing(cell.text())) {
             notes.accept("In the column " + name + ", " + cell.quoted() + " was read as NULL.");
             return null;
-        }
-        if (plainFirst && type instanceof NumericType && contradictsPlainReading(cell.text())) {
-            throw misfit(cell, advice());
         }
         List<String> readings = plainFirst && CsvValue.isPlainNumber(cell.text())
                 ? List.of(cell.text())
@@ -60,19 +66,27 @@ record CsvColumn(String name, DataType type, List<CsvNotation> notations, boolea
             }
             plain = LEADING_ZEROS.matcher(plain).replaceFirst("$1");
         }
-        Object value = CsvValue.parse(plain, type);
+        Object value = CsvValue.parse(withoutZeros(cell, plain), type);
         if (value == CsvValue.MISFIT) {
             throw misfit(cell, advice());
         }
         return value;
     }
 
-    /** A decimal comma would cast doubt on every {@code 1.234} that has been read already. */
-    private boolean contradictsPlainReading(String text) {
-        return notations.stream()
-                .noneMatch(notation -> notation instanceof CsvNumberNotation numbers
-                        && numbers.decimalMark() == '.'
-                        && numbers.plain(text) != null);
+    /** pandas writes {@code 42.0} in a column with gaps, and databases write midnight after a date. */
+    private String withoutZeros(CsvCell cell, String plain) {
+        if (type instanceof DateType) {
+            return MIDNIGHT.matcher(plain).replaceFirst("");
+        }
+        Matcher whole = WHOLE_WITH_ZEROS.matcher(plain);
+        if (!(type instanceof IntegralType) || !whole.matches()) {
+            return plain;
+        } else if (plainFirst
+                && cell.file().options().decimalMark().isEmpty()
+                && THOUSANDS.matcher(cell.text()).matches()) {
+            throw cell.refused("may be %s or %1$s000. Give --decimal '.' or --decimal ','".formatted(whole.group(1)));
+        }
+        return whole.group(1);
     }
 
     private boolean mayBeACode(String text, String plain) {
@@ -81,13 +95,13 @@ record CsvColumn(String name, DataType type, List<CsvNotation> notations, boolea
     }
 
     private String advice() {
-        return "Correct it, or say how to read it with --nulls"
+        return "Correct it, leave its row out with --skip or --footer, or say how to read it with --nulls"
                 + (type instanceof DatetimeType ? " or --date-format" : ", --decimal or --unit");
     }
 
     private CodedException ambiguous(CsvCell cell, List<String> readings) {
         String options = notations.stream().map(CsvNotation::option).collect(Collectors.joining(" or "));
-        return cell.refused("may be %s. Give %s"
+        return cell.refused("may be %s. Give %s, which then holds for all files of the load"
                 .formatted(
                         String.join(" or ", readings),
                         cell.text().contains("/") ? options : options.replace('/', '-')));

@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Serializable;
 import java.nio.charset.CharacterCodingException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -31,66 +30,55 @@ import org.apache.hadoop.fs.Path;
  * @param partition the name and value of each column that its folders give
  */
 record CsvFile(String path, long bytes, List<String[]> partition, CsvOptions options) implements Serializable {
-    private static final long PIECE_BYTES = 8 << 20;
     private static final int HEAD_BYTES = 1 << 20;
 
     /** Whole records, which one task can read and still know their line numbers. */
-    record Piece(CsvFile file, long start, long end, long firstLine) implements Serializable {}
+    record Piece(CsvFile file, long start, long end, long firstLine, long records) implements Serializable {}
 
     static boolean isOne(FileStatus file) {
         return file.getPath().getName().matches("(?is).*\\.[ct]sv(\\.gz|\\.bz2)?");
     }
 
-    /** Cuts the file at line ends outside quotes. Only a pass from its start can tell which those are. */
-    List<Piece> pieces(CsvDialect dialect, Configuration hadoop) throws IOException {
-        boolean seekable =
-                !endsWith(".gz") && !endsWith(".bz2") && options.encoding().equals(UTF_8);
-        long pieceBytes = seekable ? PIECE_BYTES : Long.MAX_VALUE;
-        long lastCut = bytes - PIECE_BYTES / 2; // The last piece must hold the whole footer.
-        char delimiter = dialect.delimiter();
-        boolean padded = dialect.padded();
-        List<Piece> pieces = new ArrayList<>();
-        long position = 0, start = 0, line = 1, firstLine = 1, quoteLine = 0;
-        boolean quoted = false, quoteMayOpen = true;
+    CsvSplitter.Outline split(CsvDialect dialect, CsvHeader header, Configuration hadoop) throws IOException {
+        CsvSplitter splitter = new CsvSplitter(this, dialect, header);
         byte[] buffer = new byte[1 << 16];
         try (BoundedInputStream raw = BoundedInputStream.builder()
                         .setInputStream(open(hadoop))
                         .get();
                 InputStream in = text(raw, 0)) {
-            for (int length = in.read(buffer); length >= 0; position += length, length = in.read(buffer)) {
-                for (int at = 0; at < length; at++) {
-                    byte next = buffer[at];
-                    if (next == '"' && (quoted || quoteMayOpen)) {
-                        quoted = !quoted;
-                        quoteLine = line;
-                        quoteMayOpen = true; // A doubled quote closes the field and opens it again.
-                        continue;
-                    }
-                    quoteMayOpen = next == delimiter
-                            || next == '\n'
-                            || next == '\r'
-                            || (padded && quoteMayOpen && Character.isWhitespace(next));
-                    if (next == '\n') {
-                        line++;
-                        if (!quoted && position + at - start >= pieceBytes && position + at < lastCut) {
-                            pieces.add(new Piece(this, start, position + at + 1, firstLine));
-                            start = position + at + 1;
-                            firstLine = line;
-                        }
-                    }
-                }
+            for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
+                splitter.add(buffer, length);
             }
             if (raw.getCount() != bytes) {
                 throw ReadErrorClassifier.changed(path);
             }
         } catch (CharacterCodingException notText) {
-            throw wrongEncoding(line, "this line or a later one");
+            throw wrongEncoding(splitter.line(), "this line or a later one");
         }
-        if (quoted) {
-            throw malformed(quoteLine, "a quote is never closed");
-        }
-        pieces.add(new Piece(this, start, position, firstLine));
-        return pieces;
+        return splitter.finish();
+    }
+
+    /** Whether the text from an offset on can be had without reading all before it. */
+    boolean isSeekable() {
+        return !endsWith(".gz")
+                && !endsWith(".bz2")
+                && options.encoding().equals(UTF_8)
+                && quotes() != CsvQuotes.BACKSLASH;
+    }
+
+    CsvQuotes quotes() {
+        return options.quotes().orElse(CsvQuotes.DOUBLED);
+    }
+
+    CodedException misquoted(long line, String what) {
+        return malformed(
+                line,
+                what + ". Double each quote inside a field, or give --quotes backslash if a backslash escapes it,"
+                        + " --quotes none if no field is quoted, or --delimiter");
+    }
+
+    CodedException tooWide(long line) {
+        return malformed(line, "it has more than %,d fields, which is the limit".formatted(CsvSplitter.MOST_COLUMNS));
     }
 
     CodedException malformed(long line, String why) {
@@ -111,6 +99,10 @@ record CsvFile(String path, long bytes, List<String[]> partition, CsvOptions opt
     /** The delimiter that the file's name suggests. */
     char usualDelimiter() {
         return path.toLowerCase(Locale.ROOT).matches("(?s).*\\.tsv(\\.\\w+)?") ? '\t' : ',';
+    }
+
+    char expectedDelimiter() {
+        return options.delimiter().orElse(usualDelimiter());
     }
 
     /** The whole lines in the first mebibyte of the text. */
@@ -140,9 +132,9 @@ record CsvFile(String path, long bytes, List<String[]> partition, CsvOptions opt
     /** The text from an offset on. Offsets count from after the byte order mark. */
     private InputStream text(InputStream raw, long offset) throws IOException {
         try {
-            InputStream text = BOMInputStream.builder()
+            InputStream text = quotes().standardised(BOMInputStream.builder()
                     .setInputStream(asUtf8(decompressed(raw)))
-                    .get();
+                    .get());
             text.skipNBytes(offset);
             return text;
         } catch (IOException failure) {

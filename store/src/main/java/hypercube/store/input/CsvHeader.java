@@ -11,21 +11,34 @@ import java.util.stream.IntStream;
 /**
  * The names of a CSV file's columns, and where its rows begin.
  *
+ * @param firstLine where it starts; 0 if the file has none
  * @param lastLine the rows come after this line
- * @param width the fields of each record. Those beyond the names come from delimiters at the ends of lines
+ * @param width the fields of each row. Those beyond the names come from delimiters at the ends of lines
+ * @param written its fields as the file has them
  */
-record CsvHeader(long lastLine, int width, List<String> names) implements Serializable {
-    static CsvHeader of(CsvSample sample, Consumer<String> notes) {
+record CsvHeader(long firstLine, long lastLine, int width, List<String> written, List<String> names)
+        implements Serializable {
+    /** For a file without any text. */
+    static CsvHeader given(List<String> names) {
+        return new CsvHeader(0, 0, names.size(), List.of(), names);
+    }
+
+    static CsvHeader of(CsvSample sample, Set<String> knownNames, Consumer<String> notes) {
         CsvFile file = sample.file();
-        CsvOptions.HeaderLines place = file.options().header().orElseGet(() -> new CsvHeaderFinder(sample).find(notes));
+        if (sample.usualWidth() > CsvSplitter.MOST_COLUMNS) {
+            throw file.tooWide(sample.lines().get(0).number());
+        }
+        requireNoNul(file, sample.lines().get(0));
+        CsvOptions.HeaderLines place =
+                file.options().header().orElseGet(() -> new CsvHeaderFinder(sample, knownNames).find());
         List<CsvLine> table = sample.lines().stream()
                 .filter(line -> line.number() >= place.first())
                 .toList();
         boolean absent = place.first() == 0;
-        if (table.isEmpty() || (!absent && table.get(0).number() != place.first())) {
+        CsvLine top = table.get(0);
+        if (!absent && top.number() != place.first()) {
             throw file.malformed(place.first(), "no header starts here. Give its line with --header");
         }
-        CsvLine top = table.get(0);
         List<String> names = file.options()
                 .columns()
                 .orElseGet(() -> distinct(
@@ -35,20 +48,64 @@ record CsvHeader(long lastLine, int width, List<String> names) implements Serial
                                 .mapToObj(at -> absent || top.stripped(at).isEmpty() ? "_c" + at : top.stripped(at))
                                 .toList(),
                         notes));
-        if (names.size() > top.width()) {
+        List<CsvLine> rows =
+                table.stream().filter(line -> line.number() > place.last()).toList();
+        int width = absent || rows.isEmpty() ? top.width() : widthOfRows(top, rows, file.options());
+        if (names.size() > width && !rows.isEmpty()) {
             throw file.malformed(
-                    top.number(), "it has %d fields, and --columns names %d".formatted(top.width(), names.size()));
-        } else if (names.stream().anyMatch(name -> name.contains("\0"))) {
-            throw file.wrongEncoding(top.number(), "it has NUL characters, so it");
+                    top.number(),
+                    "it has %d fields when split at %s, and --columns names %d. Correct that, or give --delimiter, --quotes or --header"
+                            .formatted(top.width(), sample.dialect().shown(), names.size()));
+        } else if (absent) {
+            return new CsvHeader(0, width > 1 ? top.number() - 1 : 0, width, List.of(), names);
         }
-        return new CsvHeader(absent && top.width() > 1 ? top.number() - 1 : place.last(), top.width(), names);
+        if (top != sample.lines().get(0) || (file.options().header().isPresent() && place.first() > 1)) {
+            notes.accept("%s: the header is on line %d, and the text above it was left out."
+                    .formatted(file.name(), place.first()));
+        }
+        if (place.last() > top.lastLine()) {
+            notes.accept("%s: left out all from the names to line %d.".formatted(file.name(), place.last()));
+        }
+        List<String> written =
+                IntStream.range(0, top.width()).mapToObj(top::stripped).toList();
+        return new CsvHeader(place.first(), place.last(), Math.max(width, names.size()), written, names);
     }
 
+    /** A header of numbers alone may be equal to a row by chance, and so is never taken to be repeated. */
     boolean isRepeatedBy(CsvLine line) {
-        return names.size() > 1
-                && names.get(1).equals(line.stripped(1))
-                && IntStream.range(0, names.size())
-                        .allMatch(at -> names.get(at).equals(line.stripped(at).replace("\uFEFF", "")));
+        int last = written.size() - 1;
+        return last >= 0
+                && written.get(last / 2).equals(line.stripped(last / 2).replace("\uFEFF", ""))
+                && IntStream.range(0, Math.max(written.size(), line.width()))
+                        .allMatch(at -> (at > last ? "" : written.get(at))
+                                .equals(line.stripped(at).replace("\uFEFF", "")))
+                && written.stream().anyMatch(text -> !text.isEmpty() && CsvValue.kindOf(text) == CsvValue.Kind.OTHER);
+    }
+
+    /**
+     * That of the header, unless a delimiter ends only the rows or only the header. If the user gives both the header's
+     * line and the names, that line may be any title.
+     */
+    private static int widthOfRows(CsvLine top, List<CsvLine> rows, CsvOptions options) {
+        int usual = CsvSample.usualWidth(rows);
+        boolean rowsEndWithDelimiter = usual == top.width() + 1
+                && top.width() > 1
+                && rows.stream().allMatch(row -> row.stripped(usual - 1).isEmpty());
+        boolean headerEndsWithDelimiter =
+                usual == top.width() - 1 && usual > 1 && top.stripped(usual).isEmpty();
+        boolean replaced = options.header().isPresent()
+                && options.columns()
+                        .filter(names -> names.size() > 1 && names.size() <= usual)
+                        .isPresent();
+        return rowsEndWithDelimiter || headerEndsWithDelimiter || replaced ? usual : top.width();
+    }
+
+    private static void requireNoNul(CsvFile file, CsvLine line) {
+        if (file.options().columns().isEmpty()
+                && file.options().header().map(given -> given.first() > 0).orElse(true)
+                && line.filled().stream().anyMatch(text -> text.contains("\0"))) {
+            throw file.wrongEncoding(line.number(), "it has NUL characters, so it");
+        }
     }
 
     /** Leaves out the columns at the right that have neither a name nor a value. */

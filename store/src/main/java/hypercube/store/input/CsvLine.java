@@ -1,11 +1,13 @@
 package hypercube.store.input;
 
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.lang3.ObjectUtils;
 import org.apache.commons.lang3.StringUtils;
 
-/** A record of a CSV file, and the line on which it starts. An empty field without quotes is null. */
-record CsvLine(long number, String[] fields) {
+/** A record of a CSV file, and the lines on which it starts and ends. An empty field without quotes is null. */
+record CsvLine(long number, long lastLine, String[] fields) implements Serializable {
     int width() {
         return fields.length;
     }
@@ -13,6 +15,11 @@ record CsvLine(long number, String[] fields) {
     /** Whether it has nothing but delimiters and spaces. */
     boolean isBlank() {
         return StringUtils.isAllBlank(fields);
+    }
+
+    /** Whether it has nothing but delimiters. */
+    boolean isEmpty() {
+        return ObjectUtils.allNull((Object[]) fields);
     }
 
     /** The field without spaces around it. It is empty if the record is too short. */

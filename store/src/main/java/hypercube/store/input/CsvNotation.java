@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** One way in which people write numbers or dates. All values of a CSV column are read in the same one. */
+/** One way in which people write numbers or dates. All values that one file has in a column are read in the same one. */
 sealed interface CsvNotation extends Serializable permits CsvNumberNotation, CsvDateNotation {
     /** The value in the plain spelling that {@link CsvValue} reads, or null if it is not written in this notation. */
     String plain(String text);

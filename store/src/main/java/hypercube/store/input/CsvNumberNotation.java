@@ -14,7 +14,7 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
     private static final String SPACES = " \u00A0\u202F";
     private static final Pattern WITH_POINT = unsigned('.', ',');
     private static final Pattern WITH_COMMA = unsigned(',', '.');
-    private static final Pattern NEGATIVE = Pattern.compile("[-\u2212](.+)|(.+)-|\\((.+)\\)");
+    private static final Pattern NEGATIVE = Pattern.compile("[-\u2212] ?(.+)|(.+)-|\\((.+)\\)");
 
     static Stream<CsvNumberNotation> allowedBy(CsvOptions options) {
         return options.decimalMark()
@@ -26,13 +26,17 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
 
     @Override
     public String plain(String text) {
-        if ((decimalMark == '.' || !text.contains(".")) && CsvValue.isPlainNumber(text)) {
+        if (text.isEmpty() || text.length() > CsvValue.LONGEST) {
+            return null;
+        } else if ((decimalMark == '.' || !text.contains(".")) && CsvValue.isPlainNumber(text)) {
             return text;
+        } else if (unit.isEmpty() && (Character.isLetter(text.charAt(0)) || text.contains(":"))) {
+            return null;
         }
         String signed = withoutUnit(text);
         Matcher minus = NEGATIVE.matcher(signed);
         boolean negative = minus.matches();
-        String digits = negative ? minus.replaceFirst("$1$2$3") : signed.substring(signed.startsWith("+") ? 1 : 0);
+        String digits = negative ? minus.replaceFirst("$1$2$3") : withoutPlus(signed);
         Matcher parts = (decimalMark == '.' ? WITH_POINT : WITH_COMMA).matcher(digits);
         if (!parts.matches()) {
             return null;
@@ -46,6 +50,14 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
     @Override
     public String option() {
         return "--decimal '" + decimalMark + "'";
+    }
+
+    /** A plus may follow an amount, as a minus may. But {@code 65+} is no number. */
+    private String withoutPlus(String text) {
+        if (text.endsWith("+") && text.indexOf(decimalMark) >= 0) {
+            return StringUtils.chop(text);
+        }
+        return text.substring(text.startsWith("+") ? 1 : 0);
     }
 
     private String withoutUnit(String text) {

@@ -6,7 +6,9 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import java.io.Serializable;
 import java.nio.charset.Charset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -16,7 +18,18 @@ import org.apache.spark.sql.types.StructType;
 /** What the user says about the CSV files of a load. What is left out is worked out from the files, or else refused. */
 public record CsvOptions(Map<String, String> given) implements Serializable {
     private static final List<String> NAMES = List.of(
-            "delimiter", "encoding", "header", "footer", "columns", "nulls", "types", "date_format", "decimal", "unit");
+            "delimiter",
+            "encoding",
+            "header",
+            "footer",
+            "columns",
+            "nulls",
+            "types",
+            "date_format",
+            "decimal",
+            "unit",
+            "quotes",
+            "skip");
 
     public static final CsvOptions NONE = new CsvOptions(Map.of());
 
@@ -45,7 +58,27 @@ public record CsvOptions(Map<String, String> given) implements Serializable {
         return find("header").map(CsvOptions::headerLines);
     }
 
-    Optional<Integer> footerRows() {
+    Optional<CsvQuotes> quotes() {
+        return find("quotes").map(text -> CsvQuotes.valueOf(text.toUpperCase(Locale.ROOT)));
+    }
+
+    CsvOptions withoutQuotes() {
+        Map<String, String> changed = new HashMap<>(given);
+        changed.put("quotes", "none");
+        return new CsvOptions(changed);
+    }
+
+    /** A row is left out if one of its fields matches one of these wildcards. */
+    List<String> skipped() {
+        return find("skip").map(CsvOptions::list).orElse(List.of());
+    }
+
+    /** Whether nothing below the header is taken for a total, an empty row at the end, or the header once more. */
+    boolean keepsEveryRow() {
+        return footerLines().filter(lines -> lines == 0).isPresent();
+    }
+
+    Optional<Integer> footerLines() {
         return find("footer").map(Integer::valueOf);
     }
 
@@ -95,7 +128,10 @@ public record CsvOptions(Map<String, String> given) implements Serializable {
                         "a line such as 3, lines such as 3-4, or 0 for none",
                         () -> value.matches("0|[1-9]\\d{0,3}(-\\d{1,4})?")
                                 && headerLines(value).first <= headerLines(value).last);
-            case "footer" -> new Rule("a number of rows from 0 to 999", () -> value.matches("\\d{1,3}"));
+            case "footer" -> new Rule("a number of lines, such as 2", () -> value.matches("\\d{1,9}"));
+            case "quotes" -> new Rule("doubled, backslash or none", () -> value.matches("doubled|backslash|none"));
+            case "skip" ->
+                new Rule("texts such as Subtotal,* Total", () -> !list(value).contains(""));
             case "columns" ->
                 new Rule("names such as src,dst,amount", () -> !list(value).contains(""));
             case "nulls" -> new Rule("texts such as NULL,unknown", () -> true);

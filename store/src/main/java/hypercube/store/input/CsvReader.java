@@ -36,7 +36,7 @@ final class CsvReader extends AbstractIterator<CsvLine> {
                 .setMaxCount(piece.end() - piece.start())
                 .get();
         // Parsed byte for byte and decoded by the field, so that bad UTF-8 is reported with its line.
-        this.parser = dialect.format().parse(new InputStreamReader(text, ISO_8859_1));
+        this.parser = dialect.format(piece.file().quotes()).parse(new InputStreamReader(text, ISO_8859_1));
         this.records = parser.iterator();
     }
 
@@ -44,8 +44,10 @@ final class CsvReader extends AbstractIterator<CsvLine> {
     static CsvReader open(CsvFile.Piece piece, CsvDialect dialect, Configuration hadoop) {
         try {
             CsvReader reader = new CsvReader(piece, dialect, piece.file().textFrom(piece.start(), hadoop));
-            TaskContext.get()
-                    .addTaskCompletionListener((TaskCompletionListener) task -> IOUtils.closeQuietly(reader.parser));
+            TaskContext task = TaskContext.get();
+            if (task != null) {
+                task.addTaskCompletionListener((TaskCompletionListener) done -> IOUtils.closeQuietly(reader.parser));
+            }
             return reader;
         } catch (IOException failure) {
             throw ReadErrorClassifier.file(piece.file().path(), failure);
@@ -73,15 +75,13 @@ final class CsvReader extends AbstractIterator<CsvLine> {
             for (int at = 0; at < fields.length; at++) {
                 fields[at] = decode(fields[at]);
             }
-            return new CsvLine(number, fields);
+            return new CsvLine(number, Math.max(number, piece.firstLine() + parser.getCurrentLineNumber() - 1), fields);
         } catch (CharacterCodingException notText) {
             throw file.wrongEncoding(number, "it");
         } catch (UncheckedIOException failure) {
             misquoted = failure.getCause() instanceof CSVException;
             throw misquoted
-                    ? file.malformed(
-                            number,
-                            "text follows a closing quote. Double each quote inside a field, or give --delimiter")
+                    ? file.misquoted(number, "text follows a closing quote")
                     : ReadErrorClassifier.file(file.path(), failure);
         }
     }

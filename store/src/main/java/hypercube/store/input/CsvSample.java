@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.primitives.Chars;
-import com.univocity.parsers.csv.CsvParser;
-import com.univocity.parsers.csv.CsvParserSettings;
 import hypercube.core.error.CodedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,13 +14,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * The first records of a CSV file, read in one dialect. Samples in several dialects are compared to find the file's own.
  *
- * @param lines the records that are not blank, up to the first that the dialect cannot read
+ * @param lines the records that are not blank, from a given header on, and up to the first that the dialect cannot read
  */
-record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> lines) {
+record CsvSample(
+        CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> lines, Optional<CodedException> badQuote) {
     private static final int RECORDS = 200;
     private static final String DELIMITERS = ",;\t|";
 
@@ -41,22 +41,42 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
         for (char delimiter : DELIMITERS.toCharArray()) {
             tables.add(usual.in(new CsvDialect(delimiter, false)).orPadded());
         }
+        CsvSample best = likeliest(new ArrayList<>(tables)).orElse(usual);
+        // A bad quote cuts the sample in the right dialect short, so that a wrong one may seem to fit better.
+        for (CsvSample other : tables) {
+            if (!best.isEven() && other.badQuote.isPresent() && other.fitsBetterWithoutQuotes(best)) {
+                throw other.badQuote.get();
+            }
+        }
+        return best;
+    }
+
+    private static Optional<CsvSample> likeliest(List<CsvSample> tables) {
         tables.removeIf(sample -> sample.usualWidth() < 2);
+        if (tables.stream().anyMatch(CsvSample::splitsGivenHeader)) {
+            tables.removeIf(sample -> !sample.splitsGivenHeader());
+        }
         long mostFitting =
                 tables.stream().mapToLong(CsvSample::fittingLines).max().orElse(0);
         List<CsvSample> even = tables.stream()
                 .filter(sample -> sample.isEven() && sample.lines.size() >= Math.min(2, mostFitting))
                 .toList();
         tables.removeIf(sample -> sample.fittingLines() < mostFitting);
-        if (even.size() > 1) {
-            throw file.malformed(
-                    1,
-                    "both %s and %s split every line evenly. Choose one with --delimiter"
-                            .formatted(
-                                    even.get(0).dialect.shown(),
-                                    even.get(1).dialect.shown()));
+        if (tables.size() > 1) {
+            tables.removeIf(CsvSample::splitsAtDecimalCommas);
         }
-        return tables.isEmpty() ? usual : likeliest(even.isEmpty() ? tables : even, head);
+        List<CsvSample> rivals = even.isEmpty() ? tables : even;
+        if (rivals.size() > 1) {
+            throw rivals.get(0)
+                    .file
+                    .malformed(
+                            1,
+                            "both %s and %s split the lines evenly. Choose one with --delimiter"
+                                    .formatted(
+                                            rivals.get(0).dialect.shown(),
+                                            rivals.get(1).dialect.shown()));
+        }
+        return rivals.stream().findFirst();
     }
 
     CsvSample in(CsvDialect other) throws IOException {
@@ -65,6 +85,10 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
 
     /** The number of fields that most records have. */
     int usualWidth() {
+        return usualWidth(lines);
+    }
+
+    static int usualWidth(List<CsvLine> lines) {
         return lines.stream()
                 .filter(line -> !line.isComment() || line.width() > 1)
                 .collect(groupingBy(CsvLine::width, counting()))
@@ -78,6 +102,26 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
     private long fittingLines() {
         int width = usualWidth();
         return lines.stream().filter(line -> line.width() == width).count();
+    }
+
+    private boolean splitsGivenHeader() {
+        return file.options().header().filter(place -> place.first() > 0).isPresent()
+                && file.options().columns().isEmpty()
+                && lines.get(0).width() > 1;
+    }
+
+    private boolean fitsBetterWithoutQuotes(CsvSample best) throws IOException {
+        CsvSample bare = read(
+                new CsvFile(
+                        file.path(),
+                        file.bytes(),
+                        file.partition(),
+                        file.options().withoutQuotes()),
+                head,
+                dialect);
+        return dialect.delimiter() != best.dialect.delimiter()
+                && bare.usualWidth() > 1
+                && (best.usualWidth() < 2 || bare.fittingLines() > best.fittingLines());
     }
 
     private boolean isEven() {
@@ -97,23 +141,15 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
         return in(new CsvDialect(dialect.delimiter(), padded));
     }
 
-    /** Univocity's detector takes decimal commas for delimiters, so it is offered only those that fit the most lines. */
-    private static CsvSample likeliest(List<CsvSample> tables, byte[] head) {
-        if (tables.size() == 1) {
-            return tables.get(0);
-        }
-        CsvParserSettings settings = new CsvParserSettings();
-        settings.detectFormatAutomatically(Chars.toArray(
-                tables.stream().map(sample -> sample.dialect.delimiter()).toList()));
-        settings.setReadInputOnSeparateThread(false);
-        CsvParser detector = new CsvParser(settings);
-        detector.beginParsing(new ByteArrayInputStream(head), ISO_8859_1);
-        char detected = detector.getDetectedFormat().getDelimiter();
-        detector.stopParsing();
-        return tables.stream()
-                .filter(sample -> sample.dialect.delimiter() == detected)
-                .findFirst()
-                .orElse(tables.get(0));
+    /** Whether its delimiter is a comma that stands between two digits in most lines that it splits. */
+    private boolean splitsAtDecimalCommas() {
+        List<CsvLine> split = lines.stream().filter(line -> line.width() > 1).toList();
+        long betweenDigits = split.stream()
+                .filter(line -> IntStream.range(1, line.width())
+                        .allMatch(at -> StringUtils.isNumeric(StringUtils.right(line.fields()[at - 1], 1))
+                                && StringUtils.isNumeric(StringUtils.left(line.fields()[at], 1))))
+                .count();
+        return dialect.delimiter() == ',' && 2 * betweenDigits >= split.size();
     }
 
     private static Optional<Character> declaredDelimiter(byte[] head) {
@@ -123,10 +159,12 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
 
     private static CsvSample read(CsvFile file, byte[] head, CsvDialect dialect) throws IOException {
         CsvReader reader =
-                new CsvReader(new CsvFile.Piece(file, 0, head.length, 1), dialect, new ByteArrayInputStream(head));
-        int wanted = RECORDS
-                + file.options().header().map(CsvOptions.HeaderLines::last).orElse(0);
-        long firstLine = declaredDelimiter(head).isPresent() ? 2 : 1;
+                new CsvReader(new CsvFile.Piece(file, 0, head.length, 1, 0), dialect, new ByteArrayInputStream(head));
+        Optional<CsvOptions.HeaderLines> header = file.options().header();
+        int wanted = RECORDS + header.map(given -> given.last() - given.first()).orElse(0);
+        long firstLine = Math.max(
+                declaredDelimiter(head).isPresent() ? 2 : 1,
+                header.map(CsvOptions.HeaderLines::first).orElse(0));
         List<CsvLine> lines = new ArrayList<>();
         try {
             while (lines.size() < wanted && reader.hasNext()) {
@@ -140,7 +178,8 @@ record CsvSample(CsvFile file, byte[] head, CsvDialect dialect, List<CsvLine> li
             if (!reader.isMisquoted()) {
                 throw unreadable;
             }
+            return new CsvSample(file, head, dialect, lines, Optional.of(unreadable));
         }
-        return new CsvSample(file, head, dialect, lines);
+        return new CsvSample(file, head, dialect, lines, Optional.empty());
     }
 }

@@ -53,6 +53,9 @@ final class CsvValue {
         OTHER
     }
 
+    /** No number or date has more characters: this is above the 1,077 of the longest double, written out in full. */
+    static final int LONGEST = 1100;
+
     static final Object MISFIT = new Object();
 
     private CsvValue() {}
@@ -124,7 +127,7 @@ final class CsvValue {
             return text;
         } else if (type instanceof BinaryType) {
             return text.getBytes(UTF_8);
-        } else if (type instanceof NumericType && !isPlainNumber(text)) {
+        } else if (type instanceof NumericType && (text.length() > LONGEST || !isPlainNumber(text))) {
             return MISFIT;
         } else if (type instanceof LongType) {
             return Long.valueOf(text);

@@ -2,6 +2,9 @@ package hypercube.store.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,6 +73,32 @@ final class FolderColumns {
                         .findFirst()
                         .orElse(DataTypes.StringType)));
         return types;
+    }
+
+    /**
+     * The type of a column of CSV files. It is the one that fields with these texts would get, unless that would alter a
+     * value or make two of them equal: then it is a string. Empty if they are dates in some other spelling than the plain one.
+     */
+    static Optional<DataType> csvType(Set<String> texts, CsvOptions options) {
+        Set<String> filled = Sets.filter(texts, text -> !text.isEmpty());
+        CsvTypeInference plain = new CsvTypeInference();
+        filled.forEach(plain::add);
+        DataType type = plain.type();
+        List<CsvNotation> dates = List.copyOf(CsvDateNotation.allowedBy(options).toList());
+        if (!(type instanceof NumericType)
+                && !filled.isEmpty()
+                && filled.stream()
+                        .noneMatch(text -> CsvNotation.readings(dates, text).isEmpty())) {
+            return Optional.empty();
+        }
+        return Optional.of(holdsApart(type, filled) ? type : DataTypes.StringType);
+    }
+
+    static CodedException misfit(String name, DataType type, String value, Object file) {
+        return new CodedException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "The column %s is %s, which cannot hold exactly the value '%s' in the path of %s."
+                        .formatted(name, type.sql(), value, file));
     }
 
     /** In a column of numbers, {@code month=01} is 1. Longer padding, as in {@code 0042}, marks an identifier and stays. */

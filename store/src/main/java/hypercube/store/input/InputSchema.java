@@ -20,6 +20,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.Option;
 
 /**
  * A schema, and whose it is. Columns are matched by name, in any order and any case; their types must be the same,
@@ -116,13 +117,22 @@ public record InputSchema(String owner, StructType schema, boolean evolves) {
     }
 
     boolean has(String name) {
-        return byName(owner, schema).containsKey(key(name));
+        return field(name).isPresent();
     }
 
     /** The type of the column of this name; a string if there is none. */
     DataType typeOf(String name) {
-        StructField field = byName(owner, schema).get(key(name));
-        return field == null ? DataTypes.StringType : field.dataType();
+        return field(name).map(StructField::dataType).orElse(DataTypes.StringType);
+    }
+
+    private Optional<StructField> field(String name) {
+        String key = key(name);
+        Option<Object> exact = schema.getFieldIndex(name);
+        return exact.isDefined()
+                ? Optional.of(schema.fields()[(Integer) exact.get()])
+                : Arrays.stream(schema.fields())
+                        .filter(field -> key(field.name()).equals(key))
+                        .findFirst();
     }
 
     /** The type that a file's column must be read as. Empty if the table evolves, and lacks it or may take the one wanted. */

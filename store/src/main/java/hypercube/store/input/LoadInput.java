@@ -27,11 +27,16 @@ public final class LoadInput {
     /** One for each listing; none if the files are CSV. */
     private final List<ParquetInput> parquet;
 
+    /** The rows that the footers of the Parquet files count, or that the survey of the CSV files found. */
+    private final long countedRows;
+
     private LoadInput(
             Dataset<Row> rows,
             List<FileListing> listings,
             List<ParquetInput> parquet,
+            long countedRows,
             CollectionAccumulator<String> notes) {
+        this.countedRows = countedRows;
         this.notes = notes;
         this.rows = rows;
         this.listings = listings;
@@ -40,13 +45,22 @@ public final class LoadInput {
 
     /** @param table the columns that the files must have, for an append */
     public static LoadInput read(
-            SparkSession spark, List<FileListing> listings, Optional<InputSchema> table, CsvOptions csv) {
+            SparkSession spark,
+            List<FileListing> listings,
+            Optional<InputSchema> table,
+            StoredColumns stored,
+            CsvOptions options) {
         CollectionAccumulator<String> notes = spark.sparkContext().collectionAccumulator();
         Configuration hadoop = spark.sessionState().newHadoopConf();
         List<ParquetInput> parquet = areCsv(listings) ? List.of() : readParquet(spark, listings, table, hadoop);
-        List<Dataset<Row>> parts = parquet.isEmpty()
-                ? List.of(new CsvInput(spark, table, csv, hadoop, notes).read(listings))
-                : parquet.stream().map(ParquetInput::rows).toList();
+        Optional<CsvInput> csv = parquet.isEmpty()
+                ? Optional.of(CsvInput.read(spark, listings, table, stored, options, hadoop, notes))
+                : Optional.empty();
+        List<Dataset<Row>> parts = csv.map(input -> List.of(input.rows()))
+                .orElseGet(() -> parquet.stream().map(ParquetInput::rows).toList());
+        long counted = csv.map(CsvInput::surveyedRows)
+                .orElseGet(() ->
+                        parquet.stream().mapToLong(ParquetInput::rowsInFooters).sum());
 
         InputSchema columns = table.orElseGet(() -> columnsOf(listings.get(0), parts.get(0)));
         for (int part = 0; part < parts.size(); part++) {
@@ -57,7 +71,11 @@ public final class LoadInput {
             columns.requireIn(columnsOf(listings.get(part), widened.get(part)));
         }
         return new LoadInput(
-                widened.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet, notes);
+                widened.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(),
+                listings,
+                parquet,
+                counted,
+                notes);
     }
 
     public Dataset<Row> rows() {
@@ -83,19 +101,18 @@ public final class LoadInput {
         return listings.stream().mapToLong(listing -> listing.size().bytes()).sum();
     }
 
-    /** Refuses the load unless its files are still as they were listed, and gave the rows that their footers count. */
+    /** Refuses the load unless its files are still as they were listed, and gave the rows that were counted in them. */
     public void verify(long writtenRows) {
         listings.forEach(FileListing::requireUnchanged);
-        long counted = parquet.stream().mapToLong(ParquetInput::rowsInFooters).sum();
-        if (!parquet.isEmpty() && writtenRows != counted) {
+        if (writtenRows != countedRows) {
             Path culprit = parquet.stream()
                     .flatMap(input -> input.miscountedFile().stream())
                     .findFirst()
                     .orElse(listings.get(0).base());
             throw new CodedException(
                     ErrorCode.CORRUPT_FILE,
-                    "Cannot read %s exactly: the footers of the load count %,d rows, and its files gave %,d."
-                            .formatted(culprit, counted, writtenRows));
+                    "Cannot read %s exactly: the %s of the load count %,d rows, and its files gave %,d."
+                            .formatted(culprit, parquet.isEmpty() ? "records" : "footers", countedRows, writtenRows));
         }
     }
 

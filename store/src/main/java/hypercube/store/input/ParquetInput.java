@@ -232,10 +232,7 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
             DataType type = schema.fields()[at].dataType();
             Object value = CsvValue.parse(FolderColumns.unpadded(column[1], type), type);
             if (value == CsvValue.MISFIT) {
-                throw new CodedException(
-                        ErrorCode.SCHEMA_MISMATCH,
-                        "The column %s is %s, which cannot hold exactly the value '%s' in the path of %s."
-                                .formatted(column[0], type.sql(), column[1], file.getPath()));
+                throw FolderColumns.misfit(column[0], type, column[1], file.getPath());
             }
             values[at] = CatalystTypeConverters.convertToCatalyst(value);
         }

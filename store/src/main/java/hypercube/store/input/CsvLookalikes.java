@@ -1,0 +1,37 @@
+package hypercube.store.input;
+
+import java.util.Currency;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Knows the texts that are meant as numbers or dates, although no notation reads them without an option. */
+final class CsvLookalikes {
+    private static final int LONGEST = 64;
+    private static final Pattern WITH_UNIT = Pattern.compile("[-+(]?(?:%1$s\\h?%2$s|%2$s\\h?(?:%1$s|%%))\\)?"
+            .formatted(
+                    Currency.getAvailableCurrencies().stream()
+                            .map(Currency::getCurrencyCode)
+                            .collect(Collectors.joining(
+                                    "|",
+                                    "(?:[A-Z]{0,2}\\p{Sc}|\\b(?:kr\\.?|Fr\\.|zł|Kč|Ft)|\\b(?=[A-Z]{3}\\b)(?:",
+                                    "))")),
+                    "-?\\d[\\d.,'\\h]{0,40}"));
+    private static final Pattern WITH_SIDE = Pattern.compile("\\d[\\d.,'\\h]*[.,]\\d\\d\\h?(?:[CD][Rr]?|[SH])");
+    private static final Pattern LIKE_A_DATE = Pattern.compile(
+            "(?:\\d\\d?(?:/\\d\\d?/|[- ]\\p{L}{3}[- ])\\d\\d(?:\\d\\d)?|[0-3]\\d\\.[01]\\d\\.\\d\\d)(?: .*)?");
+
+    private CsvLookalikes() {}
+
+    static boolean hasUnit(String text) {
+        return text.length() <= LONGEST && WITH_UNIT.matcher(text).matches();
+    }
+
+    /** Whether letters for credit or debit stand in place of its sign. */
+    static boolean hasSide(String text) {
+        return text.length() <= LONGEST && WITH_SIDE.matcher(text).matches();
+    }
+
+    static boolean isLikeADate(String text) {
+        return text.length() <= LONGEST && LIKE_A_DATE.matcher(text).matches();
+    }
+}

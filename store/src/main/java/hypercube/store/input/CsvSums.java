@@ -1,0 +1,131 @@
+package hypercube.store.input;
+
+import java.io.Serializable;
+import java.util.List;
+
+/** The sum of each column over some rows of a CSV file, in each notation that its numbers may have. */
+final class CsvSums implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    /** How a number compares with the sum of its column. */
+    enum Match {
+        NONE,
+        /** As near as the sum of rounded cells is to the rounded sum. */
+        NEAR,
+        EXACT
+    }
+
+    private final CsvNumberNotation[] notations;
+
+    /** By column, and within that by notation. */
+    private final double[] sums;
+
+    private final double[] magnitudes;
+
+    /** By column: the numbers other than zero, and the fields that are not empty. */
+    private final long[] addends;
+
+    private final long[] filled;
+    private long rows;
+
+    CsvSums(int columns, List<CsvNumberNotation> notations) {
+        this.notations = notations.toArray(CsvNumberNotation[]::new);
+        this.sums = new double[columns * notations.size()];
+        this.magnitudes = new double[sums.length];
+        this.addends = new long[columns];
+        this.filled = new long[columns];
+    }
+
+    void add(CsvLine row) {
+        rows++;
+        for (int column = 0; column < filled.length; column++) {
+            String text = row.stripped(column);
+            filled[column] += text.isEmpty() ? 0 : 1;
+            boolean counts = false;
+            for (int at = 0; at < notations.length; at++) {
+                double number = number(notations[at].plain(text));
+                if (!Double.isNaN(number)) {
+                    sums[column * notations.length + at] += number;
+                    magnitudes[column * notations.length + at] += Math.abs(number);
+                    counts |= number != 0;
+                }
+            }
+            addends[column] += counts ? 1 : 0;
+        }
+    }
+
+    CsvSums plus(CsvSums other) {
+        return combined(other, 1);
+    }
+
+    CsvSums minus(CsvSums other) {
+        return combined(other, -1);
+    }
+
+    CsvSums copy() {
+        return plus(new CsvSums(filled.length, List.of(notations)));
+    }
+
+    long addends(int column) {
+        return addends[column];
+    }
+
+    boolean isAlwaysFilled(int column) {
+        return rows > 0 && filled[column] == rows;
+    }
+
+    /** The most digits after the decimal mark that the text has in any notation, or -1 if it is no number. */
+    int places(String text) {
+        int most = -1;
+        for (CsvNumberNotation notation : notations) {
+            String plain = notation.plain(text);
+            most = Double.isNaN(number(plain)) ? most : Math.max(most, placesOf(plain));
+        }
+        return most;
+    }
+
+    Match match(int column, String text) {
+        Match best = Match.NONE;
+        for (int at = 0; at < notations.length; at++) {
+            String plain = notations[at].plain(text);
+            double claimed = number(plain);
+            if (Double.isNaN(claimed)) {
+                continue;
+            }
+            int places = placesOf(plain);
+            double rounding = places == 0 ? 0 : 0.5 * Math.pow(10, -places);
+            double drift = magnitudes[column * notations.length + at] * (addends[column] + 1) * Math.ulp(1.0);
+            double error = Math.abs(sums[column * notations.length + at] - claimed);
+            if (error <= rounding + drift) {
+                return Match.EXACT;
+            } else if (error <= Math.max(rounding * (addends[column] + 1) + drift, places == 0 ? 0.5 : 0)) {
+                best = Match.NEAR;
+            }
+        }
+        return best;
+    }
+
+    private CsvSums combined(CsvSums other, int sign) {
+        CsvSums result = new CsvSums(filled.length, List.of(notations));
+        for (int at = 0; at < sums.length; at++) {
+            result.sums[at] = sums[at] + sign * other.sums[at];
+            result.magnitudes[at] = magnitudes[at] + other.magnitudes[at];
+        }
+        for (int at = 0; at < filled.length; at++) {
+            result.addends[at] = addends[at] + sign * other.addends[at];
+            result.filled[at] = filled[at] + sign * other.filled[at];
+        }
+        result.rows = rows + sign * other.rows;
+        return result;
+    }
+
+    private static int placesOf(String plain) {
+        return Math.max(0, CsvValue.plainPlaces(plain));
+    }
+
+    /** NaN for all but a finite number. */
+    private static double number(String plain) {
+        boolean isFinite = plain != null && Character.isDigit(plain.charAt(plain.length() - 1));
+        return isFinite ? Double.parseDouble(plain) : Double.NaN;
+    }
+}

@@ -1,0 +1,220 @@
+package hypercube.store.input;
+
+import hypercube.core.error.CodedException;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
+
+/**
+ * Tells totals from rows. A last row is left out only if it has a total's label and nothing else but the sums of its
+ * columns. Any other row that may be a total is refused. A label alone is no sign of one: there is a firm called Total.
+ */
+final class CsvTotals implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private static final String NEVER_A_NAME = "grand total|sub[- ]?totals?|zwischensumme|gesamtsumme|sous-total";
+    private static final String WORD = "(?:" + NEVER_A_NAME + "|total[set]?|totaal|summ[ae]|sum|gesamt)";
+    private static final Pattern SURE_LABEL = Pattern.compile("(?i)(?:" + NEVER_A_NAME + "):?");
+    private static final Pattern LABEL = Pattern.compile("(?i)" + WORD + ":?");
+
+    /** As in {@code Total for March} and {@code Ada Total}. */
+    private static final Pattern LABEL_WITH_TEXT =
+            Pattern.compile("(?i)\\W*%1$s(?:\\P{L}.*)?|.* %1$s\\W*".formatted(WORD));
+
+    /** The names of columns that nobody sums, in which 3 follows 1 and 2. */
+    private static final Pattern IDENTIFIERS = Pattern.compile("(?i)(?:.*[ _])?(?:id|no\\.?|nr\\.?|#|index|rank)");
+
+    private static final int LONGEST_LABEL = 80;
+
+    /** A file with subtotals shows that in the first of them. */
+    private static final int MOST_MARKS = 32;
+
+    /** A row with a label, and the sums of all rows above it. */
+    private record Mark(CsvLine row, int label, CsvSums above) implements Serializable {}
+
+    private final CsvLayout layout;
+    private final int columns;
+    private final boolean looks;
+    private final ArrayList<Mark> marks = new ArrayList<>();
+    private CsvSums sums;
+
+    CsvTotals(CsvLayout layout) {
+        CsvOptions options = layout.file().options();
+        this.layout = layout;
+        this.columns = layout.header().names().size();
+        this.looks = layout.header().width() > 1 && !options.keepsEveryRow();
+        this.sums = new CsvSums(columns, CsvNumberNotation.allowedBy(options).toList());
+    }
+
+    /** @param row any but the last of the file */
+    void add(CsvLine row) {
+        if (!looks) {
+            return;
+        }
+        int label = marks.size() < MOST_MARKS ? labelIn(row) : -1;
+        if (label >= 0) {
+            marks.add(new Mark(row, label, sums.copy()));
+        }
+        sums.add(row);
+    }
+
+    void merge(CsvTotals later) {
+        later.marks.stream()
+                .limit(MOST_MARKS - marks.size())
+                .forEach(mark -> marks.add(new Mark(mark.row, mark.label, sums.plus(mark.above))));
+        sums = sums.plus(later.sums);
+    }
+
+    /**
+     * Whether the file's last row is its total. The file is refused if any other row may be one, or if this is in doubt.
+     *
+     * @param mayDrop false if the user has said where the rows end
+     */
+    boolean endsWithTotal(CsvLine row, boolean mayDrop) {
+        if (!looks) {
+            return false;
+        }
+        Mark last = new Mark(row, labelIn(row), sums);
+        requireNoSubtotals(last);
+        if (mayDrop && isProven(last)) {
+            return true;
+        }
+        boolean footerGiven = layout.file().options().footerLines().isPresent();
+        boolean doubtful = last.label < 0
+                ? !footerGiven && isBareSum(last)
+                : addsUp(last, sums, mayDrop ? 1 : 2)
+                        || isLabelledBeyondDoubt(last)
+                        || (!footerGiven && hasOnlyNumbers(last) && row.filled().size() < columns);
+        if (doubtful) {
+            throw refusal(last, true);
+        }
+        return false;
+    }
+
+    /** One row in many may be the sum of those since the previous label by chance, but most of them cannot. */
+    private void requireNoSubtotals(Mark last) {
+        List<Mark> all = new ArrayList<>(marks);
+        if (last.label >= 0 && !marks.isEmpty() && marks.size() < MOST_MARKS) {
+            all.add(last);
+        }
+        List<Mark> closingSections = new ArrayList<>();
+        for (int at = 0; at < all.size(); at++) {
+            Mark mark = all.get(at);
+            if (mark != last && (isLabelledBeyondDoubt(mark) || addsUp(mark, mark.above, 2))) {
+                throw refusal(mark, false);
+            }
+            CsvSums section = mark.above;
+            if (at > 0) {
+                CsvSums earlier = all.get(at - 1).above.copy();
+                earlier.add(all.get(at - 1).row);
+                section = section.minus(earlier);
+            }
+            if (addsUp(mark, section, 1)) {
+                closingSections.add(mark);
+            }
+        }
+        if (closingSections.size() > 1 && 2 * closingSections.size() > all.size()) {
+            throw refusal(closingSections.get(0), false);
+        }
+    }
+
+    /** A number that repeats the only one above it proves nothing, unless the label stands where no row has text. */
+    private boolean isProven(Mark mark) {
+        return hasOnlyNumbers(mark)
+                && numbers(mark, 0).allMatch(at -> sums.match(at, mark.row.stripped(at)) == CsvSums.Match.EXACT)
+                && quantities(mark, 0).anyMatch(at -> sums.addends(at) > (sums.addends(mark.label) > 0 ? 0 : 1));
+    }
+
+    private boolean isLabelledBeyondDoubt(Mark mark) {
+        String label = mark.row.stripped(mark.label);
+        return numbers(mark, 0).findAny().isPresent()
+                && (SURE_LABEL.matcher(label).matches() || (LABEL.matcher(label).matches() && hasGap(mark)));
+    }
+
+    /** Whether it holds a label without further text, and otherwise only numbers. */
+    private boolean hasOnlyNumbers(Mark mark) {
+        return mark.label >= 0
+                && LABEL.matcher(mark.row.stripped(mark.label)).matches()
+                && numbers(mark, 0).count() == mark.row.filled().size() - 1;
+    }
+
+    /** Sums after an empty field, or amounts after a label that is not known, in a row that is otherwise empty. */
+    private boolean isBareSum(Mark mark) {
+        String first = mark.row.stripped(0);
+        long texts = mark.row.filled().size() - numbers(mark, 0).count();
+        boolean afterText = texts == 1 && !first.isEmpty() && sums.places(first) < 0 && sums.addends(0) == 0;
+        return ((first.isEmpty() && texts == 0)
+                        || (afterText && hasGap(mark) && !amounts(mark).isEmpty()))
+                && addsUp(mark, sums, 2);
+    }
+
+    /** Whether it lacks a field that every row above it has. */
+    private boolean hasGap(Mark mark) {
+        return IntStream.range(0, columns)
+                .anyMatch(at -> mark.row.stripped(at).isEmpty() && mark.above.isAlwaysFilled(at));
+    }
+
+    /** Small whole numbers are often sums by chance, so they count only in a row without amounts. */
+    private boolean addsUp(Mark mark, CsvSums rows, int leastAddends) {
+        List<Integer> amounts = amounts(mark);
+        return (amounts.isEmpty() ? claims(mark).boxed().toList() : amounts)
+                .stream()
+                        .anyMatch(at -> rows.addends(at) >= leastAddends
+                                && rows.match(at, mark.row.stripped(at)) != CsvSums.Match.NONE);
+    }
+
+    private List<Integer> amounts(Mark mark) {
+        return quantities(mark, 0)
+                .filter(at -> sums.places(mark.row.stripped(at)) > 0)
+                .boxed()
+                .toList();
+    }
+
+    /** The columns that may hold sums. A whole number before the label is an index, unless none follows it. */
+    private IntStream claims(Mark mark) {
+        return quantities(mark, quantities(mark, mark.label + 1).findAny().isPresent() ? mark.label + 1 : 0);
+    }
+
+    private IntStream quantities(Mark mark, int from) {
+        return numbers(mark, from)
+                .filter(at ->
+                        !IDENTIFIERS.matcher(layout.header().names().get(at)).matches());
+    }
+
+    private IntStream numbers(Mark mark, int from) {
+        return IntStream.range(from, columns).filter(at -> sums.places(mark.row.stripped(at)) >= 0);
+    }
+
+    /** The first column that has a total's label, or -1. */
+    private int labelIn(CsvLine row) {
+        for (int at = 0; at < columns; at++) {
+            String text = row.stripped(at);
+            // Each label has one of these letters, and most numbers and dates have neither.
+            if (text.length() <= LONGEST_LABEL
+                    && StringUtils.containsAny(text, "lLmM")
+                    && LABEL_WITH_TEXT.matcher(text).matches()) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    private CodedException refusal(Mark mark, boolean isLast) {
+        List<String> options = new ArrayList<>();
+        if (mark.label >= 0) {
+            options.add("such rows with --skip '%s'"
+                    .formatted(mark.row.stripped(mark.label).replace(',', '?')));
+        }
+        if (isLast || layout.isNearTheEnd(mark.row)) {
+            options.add("all from here on with " + layout.footerOption(mark.row));
+        }
+        return layout.file()
+                .malformed(
+                        mark.row.number(),
+                        "this may be a total rather than a row. Leave out %s, or give --footer 0 to load it"
+                                .formatted(String.join(" or ", options)));
+    }
+}

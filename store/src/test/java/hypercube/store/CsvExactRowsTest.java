@@ -1,0 +1,261 @@
+package hypercube.store;
+
+import static hypercube.core.error.ErrorCode.MALFORMED_CSV;
+import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
+import static hypercube.store.Fixture.assertFails;
+import static hypercube.store.LoadSpec.Mode.APPEND;
+import static hypercube.store.LoadSpec.Mode.REPLACE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.store.input.CsvOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.spark.sql.types.StructType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** A load holds exactly the rows of its CSV files, or is refused with an option that makes it so. A tilde ends a line. */
+@Tag("slow")
+class CsvExactRowsTest {
+    private Fixture it;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        it = Fixture.in(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            day,src~2026-01-01,1~2026-01-02,2~~day,src,cur~2026-01-03,3,EUR ! header ! 5 ! [2026-01-03,3,EUR]
+            2026-01-30,9.50,rent~2026-01-30,3.25,4711         ! header ! 0 ! [2026-01-30,3.25,4711] [2026-01-30,9.50,rent]
+            Ada,Rome~Ben,Oslo                                 ! header ! 0 ! [Ada,Rome] [Ben,Oslo]
+            ada,ben~ben,cleo                                  ! header ! 0 ! [ada,ben] [ben,cleo]
+            Ada,2026~Ben,1999                                 ! header ! 0 ! [Ada,2026] [Ben,1999]
+            id|memo|n~1|"Rent|5~2|TV 55"|6                    ! quotes ! none ! [1,"Rent,5] [2,TV 55",6]
+            id,memo~1,"Main St~Rome, Italy"                   ! quotes ! doubled ! [1,Main St~Rome, Italy]
+            id,memo~1,"a\\\\b, c"~2,d\\t                      ! quotes ! backslash ! [1,a\\b, c] [2,d\\t]
+            id,memo~1,"the \\"Rose\\" pub"                    ! quotes ! backslash ! [1,the "Rose" pub]
+            firm,flag,sales,x~Eni,1,9.50,a~Total,1,7.00,      ! footer ! 0 ! [Eni,1,9.50,a] [Total,1,7.00,null]
+            firm,sales~Eni,50~Total,50                        ! footer ! 0 ! [Eni,50] [Total,50]
+            payee,amount~a,3.33~b,3.33~c,3.33~Total,10.00     ! footer ! 1 ! [a,3.33] [b,3.33] [c,3.33]
+            ,payee,amount~0,a,1.50~1,b,2.00~2,Total,3.50      ! footer ! 1 ! [0,a,1.50] [1,b,2.00]
+            payee,n,amount,c~a,11,1.50,E~b,12,2.00,E~Total,2,3.50,E ! footer ! 1 ! [a,11,1.50,E] [b,12,2.00,E]
+            payee,amount,c~a,1.50,E~b,2.00,E~Total,3.50,E~,,  ! footer ! 2 ! [a,1.50,E] [b,2.00,E]
+            payee,amount~a,1~b,2~Subtotal,3~c,4~Total,7       ! skip ! Subtotal ! [a,1] [b,2] [c,4]
+            payee,amount~a,1~a,2~a Total,3~b,4~b Total,4      ! skip ! * Total ! [a,1] [a,2] [b,4]
+            Sales,,~region,1,2~north,10,20                    ! header ! 2 ! [north,10,20]
+            Staff, March~name,city~Ada,Rome                   ! header ! 2 ! [Ada,Rome]
+            name,name~a,b~name,name~c,d                       ! header ! 1 ! [a,b] [c,d]
+            name~Ada~name~Ben                                 ! header ! 1 ! [Ada] [Ben]
+            id;x~1;1.250.000~2;900                            ! types ! x BIGINT ! [1,1250000] [2,900]
+            id;x~1;10.50~2;FALSE~3;9.25                       ! nulls ! FALSE ! [1,10.50] [2,null] [3,9.25]
+            id;x~1;100,00 kr~2;9,00 kr                        ! unit ! kr ! [1,100.00] [2,9.00]
+            id,x~1,2026-01-30~2,46052                         ! types ! x STRING ! [1,2026-01-30] [2,46052]
+            id,booked_at~1,46052.5                            ! types ! booked_at DOUBLE ! [1,46052.5]
+            """)
+    void aFileWithTwoReadingsIsRefusedUntilAnOptionChooses(String lines, String option, String value, String rows) {
+        assertFails(MALFORMED_CSV, "--" + option, () -> load(REPLACE, Map.of(), lines));
+        load(REPLACE, Map.of(option, value), lines);
+        assertEquals(rows, rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            name,city~Ada,Rome                                ! [Ada,Rome]
+            First Name,City~Ada,Rome                          ! [Ada,Rome]
+            Country,2025,2026~Peru,1,2                        ! [Peru,1,2]
+            count,25%~1,2                                     ! [1,2]
+            ,0,1~0,5,6                                        ! [0,5,6]
+            Statement~~src;dst;amount;~1;2;10.50;D            ! [1,2,10.50,D]
+            Statement~~src;dst~1;2;~3;4;                      ! [1,2] [3,4]
+            src,dst,~1,2~3,4                                  ! [1,2] [3,4]
+            Balances~~account;2026-01-30~1;2.00               ! [1,2.00]
+            Account;DE12~Period;March~~src;dst;n~1;2;3        ! [1,2,3]
+            payee,amount~a,0.1~b,0.2~Total,0.30000000000000004 ! [a,0.1] [b,0.2]
+            payee,amount~a,1.50~b,-1.50~Total,0.00            ! [a,1.50] [b,-1.50]
+            payee,id~a,1~b,2~Total,3                          ! [Total,3] [a,1] [b,2]
+            payee,x,amount~a,,1.50~Total,,7.00~b,c,2.00       ! [Total,null,7.00] [a,null,1.50] [b,c,2.00]
+            id,memo~1,"a~b"~2,"c~d, e"                        ! [1,a~b] [2,c~d, e]
+            id,path~1,"\\\\host\\a, b"                        ! [1,\\\\host\\a, b]
+            id;x~1;100,00+~2;25,50-                           ! [1,100.00] [2,-25.50]
+            """)
+    void aFileWithOneReadingLoads(String lines, String rows) {
+        load(REPLACE, Map.of(), lines);
+        assertEquals(rows, rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            footer      ! 2        ! a,b~x,1~y,2~~Total,9~    ! [x,1] [y,2]
+            footer      ! 1        ! a,b~x,1~y,2~Total,9~~    ! [x,1] [y,2]
+            footer      ! 2        ! a,b~x,1~y,2~Total,3~~End ! [x,1] [y,2]
+            date_format ! MM.dd.yy ! a,b~01.02.26,01.02.2026  ! [2026-01-02,2026-01-02]
+            date_format ! d-M-yy   ! a,b~1-2-26,2026-01-30    ! [2026-02-01,2026-01-30]
+            decimal     ! ,        ! a;b~x;1.250.000~y;900    ! [x,1250000] [y,900]
+            unit        ! EUR      ! a~EUR100~EUR25           ! [100] [25]
+            """)
+    void anOptionMeansWhatItSays(String option, String value, String lines, String rows) {
+        load(REPLACE, Map.of(option, value), lines);
+        assertEquals(rows, rows());
+    }
+
+    @Test
+    void rowsBelowATitleCanBeGivenNames() {
+        String feed = "HDR20260130~1|2|10.50~2|3|4.25";
+        assertFails(MALFORMED_CSV, "give --header 1 and --columns", () -> load(REPLACE, Map.of(), feed));
+        load(REPLACE, Map.of("header", "1", "columns", "src,dst,amount"), feed);
+        assertEquals("[1,2,10.50] [2,3,4.25]", rows());
+    }
+
+    @Test
+    void givenNamesDoNotMakeAFirstRowOfTextTheHeader() {
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of("columns", "a,b"), "ada,rome~ben,oslo"));
+    }
+
+    @Test
+    void aLargeFileWithACarriageReturnInAFieldLosesItsTotal() {
+        String rows = "\"two\rlines\",2~" + ("x".repeat(1000) + ",2~").repeat(14_000);
+        assertEquals(
+                14_001,
+                load(REPLACE, Map.of(), "name,amount~" + rows + "Total,28002").rows());
+        assertFails(
+                MALFORMED_CSV, "line 14004:", () -> load(REPLACE, Map.of(), "name,amount~" + rows + "Total,28002~x,1"));
+    }
+
+    @Test
+    void noFileSettlesTheNotationOfAnother() {
+        assertFails(MALFORMED_CSV, "--date-format", () -> load(REPLACE, Map.of(), "day~30/01/2026", "day~01/02/2026"));
+        assertFails(MALFORMED_CSV, "'1.250'", () -> load(REPLACE, Map.of(), "id;x~1;1.250", "id,x~2,2.50"));
+        load(REPLACE, Map.of(), "id,x~0,5.00");
+        assertFails(MALFORMED_CSV, "'1,250'", () -> load(APPEND, Map.of(), "id,x~1,\"1,250\"", "id;x~2;2,50"));
+    }
+
+    @Test
+    void aZonesNameIsReadOnlyIfItHasOneOffset() {
+        Map<String, String> named = Map.of("date_format", "yyyy-MM-dd HH:mm z");
+        load(REPLACE, named, "at~2026-10-25 02:40 CEST~2026-10-25 02:10 CET~2026-07-01 12:00 MST~2026-07-01 12:00 UTC");
+        it.spark().conf().set("spark.sql.session.timeZone", "UTC");
+        assertEquals(
+                List.of("[07-01 12:00]", "[07-01 19:00]", "[10-25 00:40]", "[10-25 01:10]"),
+                it.rows("SELECT date_format(at, 'MM-dd HH:mm') FROM t"));
+        for (String time : List.of("2026-07-01 12:00 BST", "2026-10-25 02:10 Europe/Berlin")) {
+            assertFails(MALFORMED_CSV, "several offsets", () -> load(REPLACE, named, "at~" + time));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.1,1.10", "4000,4000.0", "150,NA"})
+    void foldersKeepTheirValuesApart(String one, String other) throws IOException {
+        it.replace("t=" + folders("in", one, other));
+        assertEquals(
+                Stream.of(one, other).map(text -> "[" + text + "]").sorted().toList(), it.rows("SELECT part FROM t"));
+    }
+
+    @Test
+    void anAppendDoesNotTakeAFoldersValueForNull() throws IOException {
+        it.replace("t=" + folders("first", "150"));
+        Path next = folders("next", "NA");
+        assertFails(SCHEMA_MISMATCH, "'NA'", () -> it.append("t=" + next));
+    }
+
+    @Test
+    void manyTextsAtTheTopDoNotMakeAmountsText() {
+        String lines = "x~" + "pending~".repeat(1100) + "9.50~".repeat(2000);
+        assertFails(MALFORMED_CSV, "--nulls 'pending'", () -> load(REPLACE, Map.of(), lines));
+    }
+
+    @Test
+    void aColumnThatWasEmptyTakesAmountsAsTextOnlyWhenToldTo() {
+        load(REPLACE, Map.of(), "id,account,fee~1,A17,");
+        String next = "id,account,fee~2,42,9.50";
+        assertFails(MALFORMED_CSV, "--types 'fee STRING'", () -> load(APPEND, Map.of(), next));
+        load(APPEND, Map.of("types", "fee STRING"), next);
+        assertEquals(1, load(APPEND, Map.of(), next).rows());
+    }
+
+    @Test
+    void ordinaryDaysAreAppended() {
+        String names = "account1,day";
+        load(REPLACE, Map.of(), names + "~1,2026-01-30");
+        load(APPEND, Map.of(), names, names + "~42.0,2026-01-31 00:00:00");
+        load(APPEND, Map.of("header", "0", "columns", names), "", "7,2026-02-01");
+        assertEquals("[1,2026-01-30] [42,2026-01-31] [7,2026-02-01]", rows());
+        assertFails(MALFORMED_CSV, "--decimal", () -> load(APPEND, Map.of(), names + "~1.000,2026-02-02"));
+    }
+
+    @Test
+    void whatIsBeyondTheLimitsIsRefused() {
+        assertFails(MALFORMED_CSV, "32 MiB", () -> load(REPLACE, Map.of(), "id,x~1,y~2," + "y".repeat(33 << 20)));
+        assertFails(
+                MALFORMED_CSV,
+                "more than 10,000 fields",
+                () -> load(REPLACE, Map.of(), "id,x~1,y~" + ",".repeat(10_001) + "z"));
+        load(REPLACE, Map.of(), "x~1");
+        assertFails(MALFORMED_CSV, "cannot hold", () -> load(APPEND, Map.of(), "x~" + "7".repeat(100_000)));
+    }
+
+    @Test
+    void randomExportsAreStoredExactly() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            Path folder = Files.createDirectory(it.folder().resolve("export-" + seed));
+            new RandomCsvExport(-1 - seed, folder).check((files, options, columns) -> {
+                if (!columns.isEmpty()) {
+                    Path none = it.folder().resolve("none");
+                    it.spark()
+                            .createDataFrame(List.of(), StructType.fromDDL(columns))
+                            .write()
+                            .mode("overwrite")
+                            .parquet(none.toString());
+                    it.replace("t=" + none);
+                }
+                load(columns.isEmpty() ? REPLACE : APPEND, options, files);
+                return it.spark().table("t").collectAsList().stream()
+                        .map(row -> CollectionConverters.asJava(row.toSeq()))
+                        .toList();
+            });
+        }
+    }
+
+    private Path folders(String name, String... values) throws IOException {
+        Path root = it.folder().resolve(name);
+        for (String value : values) {
+            Files.writeString(
+                    Files.createDirectories(root.resolve("part=" + value)).resolve("a.csv"), "id\n1\n");
+        }
+        return root;
+    }
+
+    private String rows() {
+        return String.join(" ", it.rows("FROM t")).replace('\n', '~');
+    }
+
+    private LoadedTable load(LoadSpec.Mode mode, Map<String, String> options, String... files) {
+        return load(
+                mode,
+                options,
+                Stream.of(files).map(lines -> it.csv(lines.replace('~', '\n'))).toList());
+    }
+
+    private LoadedTable load(LoadSpec.Mode mode, Map<String, String> options, List<Path> files) {
+        List<LoadedTable> tables = new ArrayList<>();
+        var sources = files.stream()
+                .map(file -> new LoadSpec.Source("t", file.toString()))
+                .toList();
+        it.store()
+                .load(
+                        it.spark(),
+                        new LoadSpec(mode, PublishConditions.NONE, sources, new CsvOptions(options)),
+                        tables::add);
+        return tables.get(0);
+    }
+}
