@@ -133,6 +133,13 @@ class CsvExactRowsTest {
     }
 
     @Test
+    void aSubtotalIsFoundBelowManyPaymentsToTotal() {
+        String lines = "payee,amount~" + "Eni,2.00~Total,1.25~".repeat(40) + "Subtotal,130.00~Eni,1.00";
+        assertFails(MALFORMED_CSV, "--skip 'Subtotal'", () -> load(REPLACE, Map.of(), lines));
+        assertEquals(81, load(REPLACE, Map.of("skip", "Subtotal"), lines).rows());
+    }
+
+    @Test
     void noFileSettlesTheNotationOfAnother() {
         assertFails(MALFORMED_CSV, "--date-format", () -> load(REPLACE, Map.of(), "day~30/01/2026", "day~01/02/2026"));
         assertFails(MALFORMED_CSV, "'1.250'", () -> load(REPLACE, Map.of(), "id;x~1;1.250", "id,x~2,2.50"));

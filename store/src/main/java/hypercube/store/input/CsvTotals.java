@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
 /**
@@ -41,6 +42,9 @@ final class CsvTotals implements Serializable {
     private final ArrayList<Mark> marks = new ArrayList<>();
     private CsvSums sums;
 
+    /** Beyond the marks, the first row that is a total whatever its numbers are. */
+    private Mark lateTotal;
+
     CsvTotals(CsvLayout layout) {
         CsvOptions options = layout.file().options();
         this.layout = layout;
@@ -54,17 +58,25 @@ final class CsvTotals implements Serializable {
         if (!looks) {
             return;
         }
-        int label = marks.size() < MOST_MARKS ? labelIn(row) : -1;
-        if (label >= 0) {
+        int label = labelIn(row);
+        if (label >= 0 && marks.size() < MOST_MARKS) {
             marks.add(new Mark(row, label, sums.copy()));
+        } else if (label >= 0 && lateTotal == null && isLabelledBeyondDoubt(new Mark(row, label, sums))) {
+            lateTotal = new Mark(row, label, sums.copy());
         }
         sums.add(row);
     }
 
     void merge(CsvTotals later) {
-        later.marks.stream()
-                .limit(MOST_MARKS - marks.size())
-                .forEach(mark -> marks.add(new Mark(mark.row, mark.label, sums.plus(mark.above))));
+        Stream.concat(later.marks.stream(), Stream.ofNullable(later.lateTotal))
+                .map(mark -> new Mark(mark.row, mark.label, sums.plus(mark.above)))
+                .forEach(mark -> {
+                    if (marks.size() < MOST_MARKS) {
+                        marks.add(mark);
+                    } else if (lateTotal == null && isLabelledBeyondDoubt(mark)) {
+                        lateTotal = mark;
+                    }
+                });
         sums = sums.plus(later.sums);
     }
 
@@ -118,6 +130,8 @@ final class CsvTotals implements Serializable {
         }
         if (closingSections.size() > 1 && 2 * closingSections.size() > all.size()) {
             throw refusal(closingSections.get(0), false);
+        } else if (lateTotal != null) {
+            throw refusal(lateTotal, false);
         }
     }
 
