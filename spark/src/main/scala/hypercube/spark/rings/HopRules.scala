@@ -75,7 +75,7 @@ private[rings] object HopRules {
     private def end(start: Expression, span: Literal): Expression =
       if (dataType == TimestampType && hasFixedLength(span)) TimestampAddInterval(start, span, Some("UTC"))
       else if (dataType == DateType && hasTimeOfDay(span)) Add(Cast(start, TimestampNTZType), span)
-      else Add(start, span)
+      else ExactBounds.latestTime(start, dataType, span).getOrElse(Add(start, span))
 
     private def hasFixedLength(span: Literal): Boolean = span.value match {
       case interval: CalendarInterval => interval.months == 0
@@ -88,9 +88,11 @@ private[rings] object HopRules {
   }
 
   /** Each hop passes on what the one before it brought, less at most the tolerated fraction. */
-  final case class Money(column: String, tolerance: Literal) {
+  final case class Money(column: String, dataType: DataType, tolerance: Literal) {
     def conditions(hops: Seq[Hop]): Seq[Expression] = hops.zip(hops.tail).map { case (hop, next) =>
-      val least = Multiply(hop(column), Subtract(Literal(1), tolerance))
+      val least = ExactBounds
+        .leastAmount(hop(column), dataType, tolerance)
+        .getOrElse(Multiply(hop(column), Subtract(Literal(1), tolerance)))
       UnresolvedFunction("between", Seq(next(column), least, hop(column)), isDistinct = false)
     }
 

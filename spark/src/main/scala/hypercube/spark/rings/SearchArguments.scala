@@ -78,7 +78,7 @@ private[rings] final class SearchArguments(function: String, byName: Map[String,
       case Literal(value, _: NumericType) if isFraction(value.toString) => exact(value.toString)
     }
     (column("amount", "numbers")(_.isInstanceOf[NumericType]), tolerance) match {
-      case (Some(amount), Some(tolerance)) => Some(HopRules.Money(amount.name, tolerance))
+      case (Some(amount), Some(tolerance)) => Some(HopRules.Money(amount.name, amount.dataType, tolerance))
       case (None, None) => None
       case (None, _) => refuse("amount", "name the column that the tolerance applies to")
       case (_, None) => refuse("tolerance", "say what fraction of the amount a hop may lose, such as 0.05")

@@ -231,6 +231,28 @@ class RingsTest {
         assertTrue(error.getMessage().contains(advice), error.getMessage());
     }
 
+    /** A ring of two hops has the first value, and then the second. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            1; DECIMAL(38, 8);  0.12345678; 0.12345678; amount => 'v', tolerance => 0
+            0; DECIMAL(38, 8);  0.12345678; 0.12345677; amount => 'v', tolerance => 0
+            1; DECIMAL(38, 8);  0.12345678; 0.11728395; amount => 'v', tolerance => 0.05
+            0; DECIMAL(38, 8);  0.12345678; 0.11728394; amount => 'v', tolerance => 0.05
+            1; DECIMAL(38, 0);  99999999999999999999999999999999999999; 5e37; amount => 'v', tolerance => 0.5
+            0; BIGINT;          10;         7;          amount => 'v', tolerance => 0.2999999999999999999999999
+            1; DECIMAL(38, 8);  0.00000004; 1.00000004; time => 'v', window => 1
+            0; DECIMAL(38, 8);  0.00000001; 1.00000002; time => 'v', window => 1
+            1; DECIMAL(38, 38); 0.1;        0.9;        time => 'v', window => 5
+            """)
+    void everyDigitOfAWideDecimalCounts(long rings, String type, String first, String second, String arguments) {
+        String hops = "SELECT id AS a, 1 - id AS b, CAST(if(id = 0, '%s', '%s') AS %s) AS v FROM range(2)"
+                .formatted(first, second, type);
+        assertEquals(
+                rings,
+                spark.sql("FROM rings(TABLE(%s), 'a', 'b', 2, 2, %s)".formatted(hops, arguments))
+                        .count());
+    }
+
     private static List<List<Hop>> oneHopLonger(List<List<Hop>> paths) {
         return paths.stream()
                 .flatMap(path -> HOPS.stream()
