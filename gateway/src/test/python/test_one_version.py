@@ -162,3 +162,25 @@ def test_a_script_moves_to_another_version_when_it_says_so(open_gateway):
     ]
     body = "".join(f"{step}; SET seen = seen || (SELECT count(*) FROM own);" for step in steps)
     assert spark.sql(f"BEGIN DECLARE seen = ''; {body} SELECT seen; END").first()[0] == "121212"
+
+
+def test_a_view_of_a_pivot_fails_once_its_values_change(open_gateway):
+    spark = open_gateway.connect()
+
+    def append(channel):
+        file = open_gateway.folder / f"{channel}.csv"
+        file.write_text(f"k,channel\n1,{channel}\n")
+        spark.sql("CALL load(map('spent', array(:file)), append => true)", {"file": str(file)})
+
+    append("card")
+    spent = spark.table("spent")
+    pivot_of(spent).createTempView("by_name")
+    spent.groupBy("k").pivot("channel", ["card"]).count().createTempView("listed")
+    spent.crosstab("k", "channel").createTempView("crossed")
+    append("card")
+    assert [spark.table(view).first().card for view in ("by_name", "crossed")] == [2, 2]
+    append("cash")
+    for view in ("by_name", "crossed"):
+        with pytest.raises(Exception, match="TABLE_CHANGED"):
+            spark.table(view).collect()
+    assert spark.table("listed").first().card == 2

@@ -61,6 +61,31 @@ class VersionsTest {
     }
 
     @Test
+    void aViewOfAPivotFailsOnceItsValuesChange() {
+        it.replace("paid=" + it.csv("account,channel\n1,card\n1,wire\n"));
+        Dataset<Row> paid = it.spark().table("paid");
+        paid.groupBy("account").pivot("channel").count().createOrReplaceTempView("pivoted");
+        paid.stat().crosstab("account", "channel").createOrReplaceTempView("crossed");
+        it.spark()
+                .table("paid")
+                .groupBy("account")
+                .pivot("channel", List.of("card", "wire"))
+                .count()
+                .createOrReplaceTempView("listed");
+
+        it.append("paid=" + it.csv("account,channel\n1,card\n"));
+        for (String view : List.of("pivoted", "crossed")) {
+            assertEquals(List.of("[1,2,1]"), it.rows("TABLE " + view));
+        }
+        it.append("paid=" + it.csv("account,channel\n1,cash\n"));
+        for (String query :
+                List.of("TABLE pivoted", "TABLE crossed", "SELECT (SELECT max(a.card) FROM pivoted a, pivoted b)")) {
+            assertFails(ErrorCode.TABLE_CHANGED, "In version 4, a pivot", () -> it.rows(query));
+        }
+        assertEquals(List.of("[1,2,1]"), it.rows("TABLE listed"));
+    }
+
+    @Test
     void appendsReplacesAndCarriesOver() {
         LoadVersion appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
         it.replace("b=" + it.csv("y\nnew\n"));

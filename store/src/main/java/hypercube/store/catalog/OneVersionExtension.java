@@ -6,6 +6,7 @@ import hypercube.store.TableDraft;
 import hypercube.store.version.LoadVersion;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
@@ -34,6 +35,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectHintResolutionRule(TransposeSource::recorder);
+        extensions.injectHintResolutionRule(session -> PivotSource.recorder());
         extensions.injectResolutionRule(session -> StoredView.expansion());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
@@ -84,6 +86,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         @Override
         public boolean isDefinedAt(LogicalPlan plan) {
             return TransposeSource.of(plan).isPresent()
+                    || PivotSource.of(plan).isPresent()
                     || plan instanceof DataSourceV2Relation relation
                             && relation.table() instanceof SnapshotTable
                             && !relation.options().containsKey(BOUND);
@@ -91,9 +94,15 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
 
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
-            VersionCatalog catalog = TransposeSource.catalogOf(plan).orElseThrow();
+            Optional<PivotSource> pivot = PivotSource.of(plan);
+            VersionCatalog catalog = pivot.map(source -> source.search().catalog())
+                    .or(() -> TransposeSource.catalogOf(plan))
+                    .orElseThrow();
             if (version == null) {
                 version = catalog.versionForQuery();
+            }
+            if (pivot.isPresent()) {
+                return pivot.get().check(plan, version.number());
             }
             if (plan instanceof Transpose transposed) {
                 return TransposeSource.of(plan).orElseThrow().bind(transposed, version.number());

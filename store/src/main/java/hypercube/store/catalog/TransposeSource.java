@@ -39,6 +39,16 @@ record TransposeSource(UnresolvedTranspose request, VersionCatalog catalog, long
                 : of(operator).map(TransposeSource::catalog);
     }
 
+    /** Empty unless the plan reads the store. */
+    static Optional<VersionCatalog> catalogBelow(LogicalPlan plan) {
+        List<VersionCatalog> catalogs = new ArrayList<>();
+        plan.foreachWithSubqueries(operator -> {
+            catalogOf(operator).ifPresent(catalogs::add);
+            return BoxedUnit.UNIT;
+        });
+        return catalogs.stream().findFirst();
+    }
+
     /** The same columns, with the values of the version that the running query has settled on. */
     LogicalPlan bind(Transpose values, long wanted) {
         if (wanted == version) {
@@ -81,14 +91,10 @@ record TransposeSource(UnresolvedTranspose request, VersionCatalog catalog, long
 
         private void tag(UnresolvedTranspose request) {
             LogicalPlan input = session.sessionState().analyzer().execute(request.child());
-            List<VersionCatalog> catalogs = new ArrayList<>();
-            input.foreachWithSubqueries(operator -> {
-                catalogOf(operator).ifPresent(catalogs::add);
-                return BoxedUnit.UNIT;
-            });
+            Optional<VersionCatalog> below = catalogBelow(input);
             request.unsetTagValue(TAG);
-            if (input.resolved() && !catalogs.isEmpty()) {
-                VersionCatalog catalog = catalogs.get(0);
+            if (input.resolved() && below.isPresent()) {
+                VersionCatalog catalog = below.get();
                 long version = catalog.versionForQuery().number();
                 request.setTagValue(TAG, new TransposeSource(request.copy(request.indices(), input), catalog, version));
             }
