@@ -45,10 +45,10 @@ changed only a method's body in Catalyst 4.3.0, or that lies in Spark's core or 
 
 | Case | Here | Why it is left |
 |---|---|---|
-| `var_pop`, `covar_pop`, `corr` beyond 1e154 (58291) | NaN | A square overflows. A fix would replace these aggregates in every query |
 | `percentile` (57982) | Falls by one binary digit in 2 of 198 groups near 1e18 | Rounding |
 | `acosh` near 1 | Differs in the 11th digit | Rounding |
-| `reverse` of a BINARY | Reverses it as text | In 4.1 the function takes only text and arrays |
+
+[Variances beyond 1e154](bug-variance-overflows-to-nan.md) and [`reverse` of a BINARY](bug-binary-reversed-as-text.md) were left at first, and are mended now.
 
 One more is wrong in 4.3.0 too: `a = b AND CAST(a AS STRING) = '0.0'` loses the row `(0.0, -0.0)`. Hiding the equalities of doubles, as we hide
 collated ones, would cost every join on amounts its inferred filters. So they are hidden only in a query that has a function which can tell

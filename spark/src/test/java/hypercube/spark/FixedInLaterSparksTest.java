@@ -58,6 +58,9 @@ class FixedInLaterSparksTest {
             0;        SELECT count(try_parse_json(chr(34) || chr(92) || 'uD835' || chr(34))) FROM t
             aX;       SELECT overlay('abc' PLACING 'X' FROM id FOR 2147483647) FROM t WHERE id = 2
             abcX;     SELECT overlay('abc' PLACING 'X' FROM 2147483646 + id) FROM t WHERE id = 1
+            0.0;      SELECT var_pop(1e200 + id) FROM t
+            0.0 | 0.0; SELECT covar_pop(1e200 + id, 1e200), regr_sxx(id, 1e200 + id) FROM t
+            0xa9c312; SELECT reverse(unhex(id || '2C3A9')) FROM t WHERE id = 1
             -21.4164; SELECT round(asinh(-1e9 * id), 4) FROM t WHERE id = 1
             Xx😀n | X*; SELECT mask('𝐀a😀' || id), mask('A😀', 'X', 'x', 'n', '*') FROM t WHERE id = 1
             1;        SELECT count(from_json(to_json(struct(id, note)), 'id INT, note INT, _corrupt_record STRING')._corrupt_record) FROM t

@@ -185,6 +185,13 @@ class VectorPipelinesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHugeConstantHasNoVariance(boolean withVectors) {
+        String query = "SELECT DISTINCT var_pop(1e200 + id), covar_pop(1e200 + id, 1e200) FROM pays GROUP BY id % 7";
+        assertEquals(List.of("[0.0,0.0]"), run(query, withVectors).rows());
+    }
+
     /** An array is compared as the row of its fields is, and no rule takes it apart. */
     @Test
     void countsDistinctRowsByTheirFields() {

@@ -125,7 +125,7 @@ object HypercubeSettings {
     SQLConf.withExistingConf(own)(planning)
   }
 
-  private[spark] def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
+  def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
 
   /** Whether joins over survivors may run where those lie. A setting that asks for a certain grid gets it. */
   private[spark] def mayProbe(conf: SQLConf): Boolean = {

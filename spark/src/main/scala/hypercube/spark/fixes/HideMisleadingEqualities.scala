@@ -5,7 +5,6 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_COMPARISON
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
-import org.apache.spark.sql.types.{DoubleType, FloatType, StringType}
 
 /**
  * Keeps Spark from concluding that what holds for `a` holds for `b`, where `a = b` although the two differ.
@@ -17,9 +16,7 @@ private object HideMisleadingEqualities extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else {
-      lazy val zerosDiffer = plan.collectWithSubqueries {
-        case node if node.expressions.exists(_.exists(tellsZerosApart)) => ()
-      }.nonEmpty
+      lazy val zerosDiffer = SignedZeros.mayShowIn(plan)
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(BINARY_COMPARISON)) { case node =>
         node.transformExpressionsUp {
           case equality @ EqualTo(left, right) if equality.resolved && !left.isInstanceOf[Opaque] =>
@@ -35,17 +32,5 @@ private object HideMisleadingEqualities extends Rule[LogicalPlan] {
     case _ => !isBinaryStable(equality.left.dataType) && !equality.children.exists(_.foldable)
   }
 
-  private def mayEquateZeros(equality: EqualTo): Boolean = isFloating(equality.left) && !equality.foldable
-
-  private def tellsZerosApart(call: Expression): Boolean = showsSigns(call) && call.children.exists(isFloating)
-
-  private def showsSigns(call: Expression): Boolean = call.resolved && (call match {
-    case Pow(_, DoubleLiteral(exponent)) => exponent < 0
-    case Pow(_, Cast(IntegerLiteral(exponent), _, _, _)) => exponent < 0
-    case _: Pow | _: Cot | _: Csc | _: UserDefinedExpression => true
-    case _: Unevaluable | _: BaseGroupingSets => false
-    case _ => call.dataType.isInstanceOf[StringType]
-  })
-
-  private def isFloating(value: Expression): Boolean = value.dataType == DoubleType || value.dataType == FloatType
+  private def mayEquateZeros(equality: EqualTo): Boolean = SignedZeros.mayBeIn(equality.left) && !equality.foldable
 }

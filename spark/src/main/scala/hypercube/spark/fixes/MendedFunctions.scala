@@ -34,6 +34,8 @@ object MendedFunctions {
       UTF8String.fromString(s"Half of a surrogate pair in $json")
     else json
 
+  def reversed(bytes: Array[Byte]): Array[Byte] = bytes.reverse
+
   /** Loses no digits for negative numbers, or near zero. */
   def asinh(number: Double): Double = {
     val size = number.abs

@@ -1,11 +1,7 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.driver.HypercubeSettings
-import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.FunctionRegistry.{FunctionBuilder, builtin}
-import org.apache.spark.sql.catalyst.expressions.{ArrayAggregate, Expression, ExpressionInfo, TaggingExpression}
+import org.apache.spark.sql.catalyst.expressions.{ArrayAggregate, Expression, TaggingExpression}
 import org.apache.spark.sql.hypercube.ExpressionInternals.withNullableParts
-import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.DataType
 
 /**
@@ -22,21 +18,9 @@ private final case class NullableAccumulator(child: Expression) extends TaggingE
 }
 
 private object NullableAccumulator {
-
-  /** Spark's two functions, changed to start from one. A rule would come too late, when the types have been fixed. */
-  def functions: Seq[(FunctionIdentifier, ExpressionInfo, FunctionBuilder)] = for {
-    name <- Seq("aggregate", "reduce").map(FunctionIdentifier(_))
-    description <- builtin.lookupFunction(name)
-  } yield (name, description, builderOf(name))
-
-  /** Looks up Spark's builder at each call, since `ValueLimitsExtension` may replace it after this is installed. */
-  private def builderOf(name: FunctionIdentifier): FunctionBuilder =
-    arguments => widened(builtin.lookupFunctionBuilder(name).get(arguments))
-
-  private def widened(call: Expression): Expression = call match {
-    case fold: ArrayAggregate if HypercubeSettings.areFixesEnabled(SQLConf.get) && forbidsNullParts(fold.zero) =>
+  val mend: PartialFunction[Expression, Expression] = {
+    case fold: ArrayAggregate if forbidsNullParts(fold.zero) =>
       fold.withNewChildren(fold.children.updated(1, NullableAccumulator(fold.zero)))
-    case _ => call
   }
 
   private def forbidsNullParts(value: Expression): Boolean =

@@ -22,9 +22,13 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     PlanInternals.avoidCteIdClashes()
     extensions.injectHintResolutionRule(session => new SafeSettings.AddToSession(() => session.sessionState.conf))
+    extensions.injectHintResolutionRule(_ => NullableElements.Add)
     extensions.injectPostHocResolutionRule(_ => AggregateOriginalKeys)
     extensions.injectPostHocResolutionRule(_ => MendPivotCells)
     extensions.injectPlanNormalizationRule(_ => KeepGrandTotal)
+    extensions.injectPlanNormalizationRule(_ => MergeSessionsFirst)
+    extensions.injectPlanNormalizationRule(_ => KeepEqualKeysTogether)
+    extensions.injectPlanNormalizationRule(_ => KeepOuterSpellingsApart)
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(_ => KeepSubqueryAboveUnion)
@@ -36,7 +40,9 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => LiftInAboveAggregate)
     extensions.injectPreCBORule(_ => KeepNullOfInSubquery)
     extensions.injectPreCBORule(_ => KeepListingsApart)
+    extensions.injectPreCBORule(_ => MergeSessionsFirst.RemoveMarks)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
+    extensions.injectPlannerStrategy(new RestartRangeFrames(_))
     val everywhere = (_: SparkPlan) => HypercubeSettings.areFixesEnabled(SQLConf.get)
     Seq(
       new KeepOrderUnderLimit(everywhere),
@@ -54,12 +60,14 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectResolutionRule(_ => MatchNaturalJoinColumns)
     extensions.injectHintResolutionRule(_ => MendValuesLists.Defer)
     extensions.injectResolutionRule(_ => MendValuesLists)
-    NullableAccumulator.functions.foreach(extensions.injectFunction)
+    ChangedFunctions.all.foreach(extensions.injectFunction)
     Seq(HideMisleadingEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
       .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
     extensions.injectPreCBORule(_ => KeepTextSubqueriesApart)
     extensions.injectPlannerStrategy(new NormaliseKeysOfNotIn(_))
     extensions.injectQueryStageOptimizerRule(_ => HideRowCountOfCache)
+    extensions.injectColumnar(_ =>
+      new ColumnarRule { override def preColumnarTransitions: Rule[SparkPlan] = GuardedMoments.Insert })
     extensions.injectColumnar(_ =>
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new LimitWindowPartitions(Int.MaxValue)

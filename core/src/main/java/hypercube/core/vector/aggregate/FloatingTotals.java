@@ -12,6 +12,9 @@ import java.util.stream.Stream;
  * Golub and LeVeque.
  */
 public final class FloatingTotals {
+    /** Beyond this, the powers that a merge of two states computes may overflow. */
+    public static final double HUGE = 1e75;
+
     private static final int COUNT = 0;
     private static final int SUM = 1;
     private static final int MEAN = 1;
@@ -27,6 +30,11 @@ public final class FloatingTotals {
         this.isSum = aggregate instanceof Aggregate.FloatingSum;
         this.nullIfEmpty = aggregate instanceof Aggregate.FloatingSum sum && !sum.zeroIfEmpty();
         this.width = 1 + (isSum ? SUM : SQUARES);
+    }
+
+    /** True for NaN too. */
+    public static boolean isHuge(double part) {
+        return Double.compare(Math.abs(part), HUGE) > 0;
     }
 
     public void grow(int capacity) {
@@ -92,6 +100,11 @@ public final class FloatingTotals {
         double countBefore = states[at + COUNT];
         double distance = mean - states[at + MEAN];
         states[at + COUNT] += count;
+        if (countBefore * count == 0 && (isHuge(states[at + MEAN] + mean) || isHuge(states[at + SQUARES] + squares))) {
+            states[at + MEAN] += mean;
+            states[at + SQUARES] += squares;
+            return;
+        }
         double step = states[at + COUNT] == 0 ? 0 : distance / states[at + COUNT];
         states[at + MEAN] += step * count;
         states[at + SQUARES] += squares;

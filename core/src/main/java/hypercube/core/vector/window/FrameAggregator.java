@@ -4,7 +4,7 @@ import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.aggregate.Aggregate;
 import java.util.List;
 
-/** Computes an aggregate over frame after frame. Their starts never move back, and neither do their ends. */
+/** Computes an aggregate over frame after frame. It begins anew where a start or an end moves back. */
 interface FrameAggregator {
 
     /** Each frame begins at its start, and stops before its end, which is not below its start. */

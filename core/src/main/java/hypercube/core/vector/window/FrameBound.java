@@ -19,6 +19,7 @@ public sealed interface FrameBound extends Serializable {
      * The first row whose only order key is not before a value, or the last whose key is not after it.
      *
      * @param value computed from the current row. Its error is raised only if a row has to be compared with it
+     * @param mayMoveBack whether a later row may have an earlier value, as the time a month before it may
      */
-    record Range(VectorExpression value) implements FrameBound {}
+    record Range(VectorExpression value, boolean mayMoveBack) implements FrameBound {}
 }

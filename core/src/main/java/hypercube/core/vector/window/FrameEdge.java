@@ -7,7 +7,7 @@ import hypercube.core.vector.sort.SortKey;
 import java.time.DateTimeException;
 import java.util.List;
 
-/** Finds the start or the end of each row's frame. Neither ever moves back from one row to the next. */
+/** Finds the start or the end of each row's frame. */
 final class FrameEdge {
     private final FrameBound bound;
     private final boolean isEnd;
@@ -34,7 +34,7 @@ final class FrameEdge {
         }
         edges = WindowBatch.reused(edges, batch.size());
         if (bound instanceof FrameBound.Range range) {
-            return search(new RangeValues(range.value(), batch.rows()), floors, ceilings);
+            return search(new RangeValues(range.value(), batch.rows()), range.mayMoveBack(), floors, ceilings);
         }
 
         if (bound instanceof FrameBound.Rows rows) {
@@ -51,21 +51,27 @@ final class FrameEdge {
         return edges;
     }
 
-    private long[] search(RangeValues values, long[] floors, long[] ceilings) {
+    private long[] search(RangeValues values, boolean mayMoveBack, long[] floors, long[] ceilings) {
 
         int passedBelow = isEnd ? 1 : 0;
         for (int i = 0; i < edges.length; i++) {
-            position = Math.max(position, floors[i]);
-            while (position < ceilings[i] && compareKeyWith(values, i) < passedBelow) {
+            position = least(ceilings[i], Math.max(position, floors[i]));
+            long before = position;
+            while (position < ceilings[i] && compareKeyWith(position, values, i) < passedBelow) {
                 position++;
+            }
+            if (mayMoveBack && position == before) {
+                while (position > floors[i] && compareKeyWith(position - 1, values, i) >= passedBelow) {
+                    position--;
+                }
             }
             edges[i] = position;
         }
         return edges;
     }
 
-    private int compareKeyWith(RangeValues values, int row) {
-        int place = keyValues.seek(position);
+    private int compareKeyWith(long keyRow, RangeValues values, int row) {
+        int place = keyValues.seek(keyRow);
         int valuePlace = values.seek(row);
         return key.compare(keyValues.values(), place, values.current, valuePlace);
     }

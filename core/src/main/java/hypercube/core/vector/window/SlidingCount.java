@@ -24,7 +24,7 @@ final class SlidingCount implements FrameAggregator {
     long[] counts(long[] starts, long[] ends) {
         long[] counts = new long[starts.length];
         for (int i = 0; i < counts.length; i++) {
-            if (starts[i] >= to) {
+            if (starts[i] >= to || starts[i] < from || ends[i] < to) {
                 from = starts[i];
                 to = from;
                 count = 0;

@@ -43,7 +43,7 @@ final class SlidingExactSum implements FrameAggregator {
     }
 
     private void slideTo(long start, long end) {
-        if (start >= to) {
+        if (start >= to || start < from || end < to) {
             from = start;
             to = start;
             total.clear(0);

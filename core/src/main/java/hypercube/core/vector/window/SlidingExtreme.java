@@ -58,7 +58,10 @@ final class SlidingExtreme implements FrameAggregator {
     }
 
     private long best(long start, long end) {
-        if (start > backStart) {
+        if (start < frontStart || end < backEnd) {
+            backEnd = start;
+            turnBackIntoFront(start);
+        } else if (start > backStart) {
             backEnd = Math.max(start, backEnd);
             turnBackIntoFront(start);
         }

@@ -26,7 +26,7 @@ final class SlidingFloatingTotal implements FrameAggregator {
     public List<WordColumn> aggregate(long[] starts, long[] ends) {
         List<ColumnBuffer> results = total.newResults(starts.length);
         for (int i = 0; i < starts.length; i++) {
-            if (starts[i] != from) {
+            if (starts[i] != from || ends[i] < to) {
                 from = starts[i];
                 to = from;
                 total.clear(0);

@@ -41,7 +41,7 @@ final class SlidingNthValue implements FrameAggregator {
     }
 
     private long chooseAmongValues(long start, long end) {
-        if (start >= atEnd.row) {
+        if (start >= atEnd.row || start < atStart.row || end < atEnd.row) {
             atStart.restart(start);
             atEnd.restart(start);
             atChosen.restart(start);

@@ -1,6 +1,7 @@
 package hypercube.spark.vector.grouping
 
 import hypercube.core.vector.keys.{KeyColumns, SegmentedOperator}
+import hypercube.spark.fixes.GuardedMoments.functionOf
 import hypercube.spark.inplace.KnownPartitioningExec
 import hypercube.spark.vector.expression.CompiledExpression
 import scala.collection.mutable
@@ -88,8 +89,8 @@ private final class AggregateTranslator(plan: BaseAggregateExec, clustering: Clu
     def width(call: AggregateExpression) = call.aggregateFunction.aggBufferAttributes.size
     val parts = plan.child.output.takeRight(plan.aggregateExpressions.filter(merges).map(width).sum).iterator
     plan.aggregateExpressions.toList.map { call =>
-      if (merges(call)) calls.merge(call.aggregateFunction, Seq.fill(width(call))(parts.next()))
-      else calls.update(call.aggregateFunction, call.filter)
+      if (merges(call)) calls.merge(functionOf(call), Seq.fill(width(call))(parts.next()))
+      else calls.update(functionOf(call), call.filter)
     }
   }
 
@@ -114,7 +115,7 @@ private object AggregateTranslator {
     .orElse(ArgumentColumns.keyObstacle(plan.groupingExpressions))
     .orElse(
       plan.aggregateExpressions
-        .map(_.aggregateFunction)
+        .map(functionOf)
         .filterNot(isOnlyForGroups)
         .flatMap(AggregateCalls.obstacle)
         .headOption)

@@ -4,7 +4,7 @@ import java.lang.Double.{doubleToLongBits, longBitsToDouble}
 import java.util.{Arrays, Collections, List => JavaList}
 
 import hypercube.core.tile.WordColumn
-import hypercube.core.vector.aggregate.{Accumulator, Aggregate}
+import hypercube.core.vector.aggregate.{Accumulator, Aggregate, FloatingTotals}
 import hypercube.core.vector.{RowBatch, ValueKind}
 
 /**
@@ -34,8 +34,9 @@ private final class CovarianceAccumulator(phase: CovariancePhase) extends Accumu
     val columns = phase.columns.map(batch.values).toArray
     var row = 0
     while (row < batch.size) {
-      if (columns.length == phase.stateWidth) merge(groups(row) * Width, columns, row)
-      else if (!columns(0).isNull(row) && !columns(1).isNull(row)) {
+      if (columns.length == phase.stateWidth) {
+        if (!copyIfHuge(groups(row) * Width, columns, row)) merge(groups(row) * Width, columns, row)
+      } else if (!columns(0).isNull(row) && !columns(1).isNull(row)) {
         update(groups(row) * Width, value(columns(0), row), value(columns(1), row))
       }
       row += 1
@@ -59,6 +60,15 @@ private final class CovarianceAccumulator(phase: CovariancePhase) extends Accumu
     states(at + Products) += xDistance * (y - states(at + MeanOfY))
     states(at + SquaresOfX) += xDistance * (x - states(at + MeanOfX))
     states(at + SquaresOfY) += yDistance * (y - states(at + MeanOfY))
+  }
+
+  /** As `GuardedMoments` does. False if the states are still to be merged. */
+  private def copyIfHuge(at: Int, parts: Array[WordColumn], row: Int): Boolean = {
+    def sum(part: Int): Double = states(at + part) + value(parts(part), row)
+    val copies = states(at + Count) * value(parts(Count), row) == 0 &&
+      parts.indices.exists(part => FloatingTotals.isHuge(sum(part)))
+    if (copies) parts.indices.foreach(part => states(at + part) = sum(part))
+    copies
   }
 
   private def merge(at: Int, parts: Array[WordColumn], row: Int): Unit = {

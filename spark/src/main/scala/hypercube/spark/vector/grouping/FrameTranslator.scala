@@ -2,6 +2,7 @@ package hypercube.spark.vector.grouping
 
 import hypercube.core.vector.VectorExpression
 import hypercube.core.vector.window.FrameBound
+import hypercube.spark.fixes.RangeBounds
 import hypercube.spark.vector.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types._
@@ -29,7 +30,10 @@ private final class FrameTranslator(order: Seq[SortOrder], input: Seq[Attribute]
     case (RangeFrame, CurrentRow) => Some(Fixed(new FrameBound.Peers))
     case (RangeFrame, offset) if order.size == 1 =>
       val distance = if (order.head.isAscending) offset else UnaryMinus(offset)
-      moved(order.head.child, distance).map(value => Computed(CompiledExpression(value, input)))
+      RangeBounds
+        .ofTimestamp(order.head, offset, timeZone)
+        .orElse(moved(order.head.child, distance))
+        .map(value => Computed(CompiledExpression(value, input), RangeBounds.mayMoveBack(value)))
     case _ => None
   }
 
@@ -40,10 +44,6 @@ private final class FrameTranslator(order: Seq[SortOrder], input: Seq[Attribute]
       case (DateType, DayTimeIntervalType(DayTimeIntervalType.DAY, DayTimeIntervalType.DAY)) =>
         DateAdd(key, ExtractANSIIntervalDays(distance))
       case (DateType, _: YearMonthIntervalType) => DateAddYMInterval(key, distance)
-      case (TimestampType | TimestampNTZType, _: DayTimeIntervalType | CalendarIntervalType) =>
-        TimestampAddInterval(key, distance, Some(timeZone))
-      case (TimestampType | TimestampNTZType, _: YearMonthIntervalType) =>
-        TimestampAddYMInterval(key, distance, Some(timeZone))
       case (number: NumericType, other) if number == other && hasRoomForADigit(number) => Add(key, distance)
     }
 }
@@ -55,13 +55,13 @@ private object FrameTranslator {
   sealed trait Bound {
     def create(instantiate: CompiledExpression => VectorExpression): FrameBound = this match {
       case Fixed(bound) => bound
-      case Computed(value) => new FrameBound.Range(instantiate(value))
+      case Computed(value, mayMoveBack) => new FrameBound.Range(instantiate(value), mayMoveBack)
     }
   }
 
   private final case class Fixed(bound: FrameBound) extends Bound
 
-  private final case class Computed(value: CompiledExpression) extends Bound
+  private final case class Computed(value: CompiledExpression, mayMoveBack: Boolean) extends Bound
 
   private val Unbounded: Bound = Fixed(new FrameBound.Unbounded)
 

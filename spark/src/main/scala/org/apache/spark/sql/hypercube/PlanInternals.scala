@@ -16,6 +16,7 @@ import org.apache.spark.sql.types.ObjectType
 import org.apache.spark.storage.BroadcastBlockId
 
 object PlanInternals {
+  def idOf(session: SparkSession): String = session.sessionUUID
 
   /**
    * Hands a part of an analysed query back to Spark, to be optimised and planned by itself. A LIMIT must not come to lie
