@@ -66,3 +66,11 @@ def test_a_timestamp_keeps_its_instant_in_the_hour_that_clocks_repeat(gateway):
     nested = F.array(F.struct(F.create_map(F.lit(1), F.lit(instant)).alias("m"), F.lit(None).alias("none")))
     row = session.sql("SELECT unix_micros(:t), unix_micros(:n[0].m[1]), :n[0].none", {"t": instant, "n": nested}).first()
     assert tuple(row) == (1793514600000007, 1793514600000007, None)
+
+
+def test_a_date_that_connect_would_change_is_refused(ann):
+    for day in (datetime.date(1582, 10, 4), datetime.date(1582, 10, 15), datetime.date(1, 1, 1)):
+        assert ann.sql("SELECT CAST(:day AS STRING)", {"day": day}).first()[0] == day.isoformat()
+    for skipped in (datetime.date(1582, 10, 10), datetime.datetime(1582, 10, 10, tzinfo=datetime.UTC)):
+        with pytest.raises(Exception, match="cannot pass 1582-10-10"):
+            ann.sql("SELECT :day", {"day": skipped}).collect()

@@ -213,6 +213,21 @@ def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
     assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
 
 
+def test_the_sites_own_statements_keep_their_parameters_and_variables(installed, tmp_path):
+    script = """
+        import hypercube, pyspark.sql, pytest
+        builder = pyspark.sql.SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false")
+        spark = hypercube.configure(builder).getOrCreate()
+        assert spark.sql("SELECT 5-:d AS six", {"d": -1}).first()[0] == 6
+        assert spark.sql("SELECT array(?, ?, ?, ?, ?, ?, ?)", list(range(7))).first()[0] == list(range(7))
+        with pytest.raises(Exception, match="has no value"):
+            spark.sql("SELECT '${town}'")
+        spark.sql("SET town = Burlington -- the usual")
+        assert spark.sql("SELECT '${town}'").first()[0] == "Burlington"
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
+
+
 def test_the_command_runs_a_night_by_itself(installed, tmp_path):
     (tmp_path / "pay.csv").write_text("id,payer,payee\n1,1,2\n2,2,3\n3,3,1\n4,3,4\n")
     command(installed, "load", f"pay={tmp_path / 'pay.csv'}")

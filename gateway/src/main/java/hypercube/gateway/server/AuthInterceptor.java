@@ -13,6 +13,7 @@ import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
 import hypercube.gateway.sql.PositionalParameters;
+import hypercube.gateway.sql.SkippedDays;
 import hypercube.store.catalog.VersionScope;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -165,6 +166,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         user.filter(known -> !known.mayDoAnything())
                 .ifPresent(analyst -> new RequestGuard(analyst, serverContext.pathGuard()).check(own));
         PositionalParameters.checkRequest(own);
+        SkippedDays.checkRequest(own);
         if (own instanceof AnalyzePlanRequest) {
             PlanningGuard.checkAnalysisRequest(own);
         }

@@ -82,9 +82,14 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 return NameParameterizedQuery$.MODULE$.apply(parsePlan(sql), named.params());
             }
         }
-        ParameterGuard.check(context);
-        ParameterContext pasted = PastedParameter.allIn(PositionalParameters.inOrder(context));
+        ParameterContext pasted = pasted(context);
         return statement(sql, text -> limited().parsePlanWithParameters(text, pasted));
+    }
+
+    /** The values in a form that keeps their meaning when Spark pastes them into the text. */
+    static ParameterContext pasted(ParameterContext context) {
+        ParameterGuard.check(context);
+        return PastedParameter.allIn(PositionalParameters.inOrder(context));
     }
 
     @Override
@@ -147,7 +152,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             throws ParseException {
         Optional<SinceClause> since = SinceClause.in(sql);
         LogicalPlan parsed =
-                parser.apply(withVariables(since.map(SinceClause::query).orElse(sql)));
+                parser.apply(withVariables(since.map(SinceClause::query).orElseGet(() -> SetComments.removeFrom(sql))));
         Optional<ChangeStatement> change = ChangeStatement.of(session, sql, parsed);
         PlanningGuard.checkStatement(
                 checked(parsed, change.isPresent() ? StatementGuard::checkChange : StatementGuard::check));

@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import hypercube.spark.driver.HypercubeSettings;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,18 +16,24 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.immutable.Seq;
 
-/** On a site's own Spark, only our own statements go to the {@link GatewayParser}. All others stay the site's parser's. */
+/**
+ * On a site's own Spark, only our own statements go to the {@link GatewayParser}. All others stay the site's parser's,
+ * and get only the fixes of parameters, variables and comments.
+ */
 record GuestParser(SparkSession session, ParserInterface host) implements ParserInterface {
     private static final Pattern CALL = Pattern.compile("(?i)\\s*+CALL\\s++(?:hypercube\\.)?(\\w++)\\s*+\\(");
 
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
-        return parserOf(sql).parsePlan(sql);
+        return isOurs(sql) ? ours().parsePlan(sql) : host.parsePlan(mended(sql));
     }
 
     @Override
     public LogicalPlan parsePlanWithParameters(String sql, ParameterContext context) throws ParseException {
-        return parserOf(sql).parsePlanWithParameters(sql, context);
+        if (isOurs(sql)) {
+            return ours().parsePlanWithParameters(sql, context);
+        }
+        return host.parsePlanWithParameters(mended(sql), mends() ? GatewayParser.pasted(context) : context);
     }
 
     @Override
@@ -36,7 +43,7 @@ record GuestParser(SparkSession session, ParserInterface host) implements Parser
 
     @Override
     public Expression parseExpression(String sql) throws ParseException {
-        return host.parseExpression(sql);
+        return host.parseExpression(mends() ? new TextVariables(session).pasteInto(sql) : sql);
     }
 
     @Override
@@ -69,15 +76,23 @@ record GuestParser(SparkSession session, ParserInterface host) implements Parser
         return host.parseDataType(sql);
     }
 
-    private ParserInterface parserOf(String sql) {
+    private String mended(String sql) {
+        return mends() ? new TextVariables(session).pasteInto(SetComments.removeFrom(sql)) : sql;
+    }
+
+    private boolean mends() {
+        return HypercubeSettings.areFixesEnabled(session.sessionState().conf());
+    }
+
+    private boolean isOurs(String sql) {
         Matcher call = CALL.matcher(sql);
-        boolean isOurs = call.lookingAt()
+        return call.lookingAt()
                 ? GatewayCatalog.PROCEDURES.containsKey(call.group(1).toLowerCase(Locale.ROOT))
                 : GatewayParser.EXPLAIN_ANALYZE.matcher(sql).lookingAt()
                         || SessionParameters.of(session, sql).nonEmpty();
-        if (!isOurs) {
-            return host;
-        }
+    }
+
+    private ParserInterface ours() {
         GuestDriver.serve(session);
         return new GatewayParser(session, host);
     }

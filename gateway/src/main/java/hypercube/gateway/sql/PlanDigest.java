@@ -13,6 +13,8 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.catalyst.expressions.AesEncrypt;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
@@ -34,6 +36,7 @@ import org.apache.spark.sql.types.DatetimeType;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.CalendarInterval;
 import org.apache.spark.unsafe.types.UTF8String;
 import scala.Enumeration;
@@ -51,6 +54,7 @@ import scala.Product;
  */
 final class PlanDigest {
     private static final String SNAPSHOT = "hypercube.snapshot";
+    private static final Pattern TIME_OF_DAY = Pattern.compile("[\\s\\p{Cntrl}]*+(T|\\d++:)");
 
     private final Hasher hasher = Hashing.sha256().newHasher();
 
@@ -141,6 +145,7 @@ final class PlanDigest {
 
     private static boolean varies(Product node) {
         return node instanceof Sample
+                || node instanceof AesEncrypt
                 || node instanceof Cast cast && mayReadTheClock(cast)
                 || node instanceof RuntimeReplaceable function
                         && function.replacement().exists(part -> part instanceof Cast cast && mayReadTheClock(cast))
@@ -148,7 +153,10 @@ final class PlanDigest {
                         && (!expression.deterministic() || expression.containsPattern(TreePattern.CURRENT_LIKE()));
     }
 
-    /** Spark casts the constants 'now', 'today' and their like to the time at which the query runs, in to_date too. */
+    /**
+     * Spark casts the constants 'now', 'today' and their like to the time at which the query runs, in to_date too. A time of day
+     * gets the date on which it runs.
+     */
     private static boolean mayReadTheClock(Cast cast) {
         Expression text = cast.child();
         // A function such as nvl becomes foldable only once the optimiser has replaced it.
@@ -157,6 +165,8 @@ final class PlanDigest {
             return false;
         }
         return !(text instanceof Literal)
+                || cast.dataType() instanceof TimestampType
+                        && TIME_OF_DAY.matcher(text.toString()).lookingAt()
                 || DateTimeUtils.convertSpecialDate(text.toString(), ZoneOffset.UTC)
                         .isDefined();
     }

@@ -20,7 +20,8 @@ import scala.collection.immutable.Map;
 /**
  * Gives each {@code ?} its own value. The planner of Spark Connect 4.1.3 puts the values into a map under the names
  * {@code _pos_0}, {@code _pos_1} and so on, and hands the parser that map's values, which are in the order of a hash if
- * there are more than four. A session that calls the parser itself, as it does for a command, keeps them in order.
+ * there are more than four. A session that calls the parser itself, as it does for a command, keeps them in order, and so does
+ * Spark Connect 4.1.4.
  */
 public final class PositionalParameters {
     private static final int KEPT_IN_ORDER = 4;
@@ -40,7 +41,7 @@ public final class PositionalParameters {
     }
 
     static ParameterContext inOrder(ParameterContext context) {
-        if (!(context instanceof PositionalParameterContext positional) || !ParserCaller.isConnectPlanner()) {
+        if (!(context instanceof PositionalParameterContext positional) || !ParserCaller.isConnectPlanner("4.1.3")) {
             return context;
         }
         List<Expression> given = List.copyOf(asJava(positional.params()));

@@ -79,7 +79,9 @@ record TextVariables(SparkSession session) {
     }
 
     private static boolean isSecure() {
-        return ServerContext.current().users().isPresent();
+        // A site's own Spark has no context until the first of our statements comes.
+        ServerContext context = ServerContext.current();
+        return context != null && context.users().isPresent();
     }
 
     private static CodedException refusal(MatchResult variable, String why) {

@@ -124,6 +124,27 @@ class MisleadingStatementsTest {
         assertRefused(ErrorCode.BAD_SQL, "refers to itself", () -> show("SELECT '${place}'"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET channel = wire /* the usual */",
+                "SET channel = wire/*usual*/",
+                "SET channel = wire -- it's the usual\n",
+                "SET channel = wire-- usual",
+                "-- Tonight:\nset channel /* a */ = /* b */ wire --c\n;"
+            })
+    void aCommentIsNoPartOfAValue(String statement) {
+        session.sql(statement);
+        assertEquals("wire", show("SELECT '${channel}'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a--b", "/in/*/2026/*/", "/in/*_old*/day", "/in/*.csv", "'a -- b'"})
+    void aValueMayLookLikeAComment(String value) {
+        session.sql("SET word = " + value);
+        assertEquals(value, session.conf().get("word"));
+    }
+
     /** Spark would hide the last two, for the "url" and the "token" in them. */
     @ParameterizedTest
     @ValueSource(strings = {"", "$1", "Burlington", "tokenised"})
