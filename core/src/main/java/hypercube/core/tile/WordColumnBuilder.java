@@ -39,13 +39,17 @@ public final class WordColumnBuilder {
             return;
         }
         for (int row = 0; row < count; row++) {
-            if (values.isNull(row)) {
-                addNull();
-            } else if (values.heap() == null) {
-                add(values.words()[row]);
-            } else {
-                add(values.heap(), values.offset(row), values.length(row));
-            }
+            add(values, row);
+        }
+    }
+
+    public void add(WordColumn values, int row) {
+        if (values.isNull(row)) {
+            addNull();
+        } else if (values.heap() == null) {
+            add(values.words()[row]);
+        } else {
+            add(values.heap(), values.offset(row), values.length(row));
         }
     }
 

@@ -1,8 +1,6 @@
 package hypercube.core.vector.stream;
 
-import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.BatchColumn;
-import hypercube.core.vector.ColumnSource;
 import hypercube.core.vector.Operator;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.VectorExpression;
@@ -47,7 +45,7 @@ public final class ProjectOperator implements Operator {
             columns.add(
                     value instanceof InputColumn column
                             ? current.columns().get(column.column())
-                            : new BatchColumn(new Computed(value, current, allRows), allRows));
+                            : new BatchColumn(new ComputedColumn(value, current, allRows), allRows));
         }
         nextProjection = (nextProjection + 1) % projections.size();
         return new RowBatch(current.size(), columns);
@@ -56,34 +54,5 @@ public final class ProjectOperator implements Operator {
     @Override
     public void close() {
         input.close();
-    }
-
-    /** Unlike other sources, it may be read only by the operator's thread. */
-    private static final class Computed implements ColumnSource {
-        private final VectorExpression value;
-        private final RowBatch batch;
-        private final int[] allRows;
-        private ColumnSource.Flat whole;
-
-        Computed(VectorExpression value, RowBatch batch, int[] allRows) {
-            this.value = value;
-            this.batch = batch;
-            this.allRows = allRows;
-        }
-
-        @Override
-        public WordColumn gather(int[] rows, int from, int count) {
-            if (rows == allRows && count == rows.length) {
-                whole = whole == null ? new ColumnSource.Flat(value.evaluate(batch)) : whole;
-                return whole.values();
-            }
-            if (whole != null) {
-                return whole.gather(rows, from, count);
-            }
-            return count == 0
-                    ? new WordColumn(new long[0], null, null)
-                    : value.evaluate(
-                            batch.take(from == 0 ? rows : Arrays.copyOfRange(rows, from, from + count), count));
-        }
     }
 }
