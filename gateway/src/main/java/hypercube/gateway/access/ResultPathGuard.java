@@ -24,7 +24,12 @@ public record ResultPathGuard(Path results) {
         if (place.isBlank() || !GatewayFiles.canName(place)) {
             throw new CodedException(ErrorCode.BAD_OPTION, "'" + place + "' is neither a path nor a URL.");
         }
-        return LocationParser.result(url);
+        Path path = LocationParser.result(url);
+        if ("hdfs".equals(path.toUri().getScheme()) && path.toUri().getPath().contains(":")) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "HDFS allows no colon in a name, so '" + place + "' needs another.");
+        }
+        return path;
     }
 
     public void check(User user, String url) {

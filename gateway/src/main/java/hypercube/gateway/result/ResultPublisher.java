@@ -64,7 +64,8 @@ public final class ResultPublisher implements AutoCloseable {
         }
         this.target = target;
         this.lastRename = lastRename;
-        this.drafts = new Path(target.getParent(), "." + target.getName() + ".drafts");
+        // As a text, a name with a colon would be parsed as a URL.
+        this.drafts = new Path(target.getParent(), new Path(null, null, "." + target.getName() + ".drafts"));
         this.mine = new Path(drafts, UUID.randomUUID().toString());
         this.draft = new Path(mine, "result");
     }
