@@ -17,4 +17,4 @@ They fetched 78,046 survivors, which were counted as `other_rows` and were in no
 
 **Cost.** A reduced grid on a cluster has a higher estimate: by 9% for that triangle, and by 0.4% at most on 250 machines.
 
-**What stays.** A block's estimate is never over 4/3 of its planned rows. One that is there already, as on two executors or with one dominant cell, gets no more reserve. That is the known issue remapped-survivors-pass-full-reserve.
+**What stays.** A block's estimate is never over 4/3 of its planned rows. One that is there already, as on two executors or with one dominant cell, gets no more reserve. That was the known issue remapped-survivors-pass-full-reserve, and [is mended](bug-looked-up-rows-pass-estimate.md).

@@ -37,7 +37,7 @@ The three nights of 95008 failed, as they must, for the bad queries in them.
 | All | | 2,376 | 3,671 |
 
 The reserve pays for fetching each row twice, and the block kept to that. Some of the looked-up rows came at least three times. By the code, `SurvivorFetcher` counts such rows but does not ask for them, so no retry budget stops it.
-`shuffled_rows` alone was 1.33 times the estimate. This is the known issue `looked-up-rows-pass-estimate`.
+`shuffled_rows` alone was 1.33 times the estimate. This was the known issue `looked-up-rows-pass-estimate`, and [has been mended since](bug-looked-up-rows-pass-estimate.md).
 
 ## What two earlier runs broke
 

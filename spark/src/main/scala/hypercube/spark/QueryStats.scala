@@ -8,9 +8,9 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{OperatorReport, QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
+import hypercube.core.report._
 import hypercube.spark.driver.{JoinProgress, LayoutBudget, QueryListener, ReductionProgress, RowLimit}
-import hypercube.spark.estimate.{QueryLedger, RowEstimate, ShuffleReads, StatementLedger}
+import hypercube.spark.estimate.{FetchReason, OtherRows, QueryLedger, RowEstimate, ShuffleReads, StatementLedger}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 
@@ -26,12 +26,11 @@ final class QueryStats private[spark] (
   private var reductions = Vector.empty[ReductionProgress]
   private val reducedPlans = mutable.Map.empty[LogicalPlan, LogicalPlan]
   private var fallbacks = Vector.empty[String]
-  private val exchangeRows = mutable.Map.empty[Int, Long]
+  private val otherRows = new OtherRows
   private val chargedShuffles = mutable.Set.empty[Int]
   private var rowsAfterJoins = RowEstimate.Zero
   private var vectorOperators = 0
   private var rowOperators = Vector.empty[String]
-  private var movedRows = 0L
   private[spark] val shuffleReads = new ShuffleReads
   @volatile private var hasTold = false
   private val layoutBudget = new LayoutBudget
@@ -43,13 +42,11 @@ final class QueryStats private[spark] (
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
-    val (followed, otherRows, laidOut, bytes) = synchronized {
-      (rounds, rowsOutsideBlocks, layoutRows, exchangeBytes.values.sum + sentBytes)
-    }
+    val (followed, laidOut, bytes) = synchronized((rounds, layoutRows, exchangeBytes.values.sum + sentBytes))
     new QueryReport(
       estimate,
       followed.flatMap(_.report).asJava,
-      otherRows,
+      otherRows.rows,
       laidOut + layoutBudget.wastedRows,
       bytes + followed.map(_.networkBytes).sum,
       reduction(),
@@ -123,7 +120,11 @@ final class QueryStats private[spark] (
       exchanged(operator, rows, networkBytes)
     }
 
-    override def moved(otherRows: Long): Unit = QueryStats.this.synchronized(movedRows += otherRows)
+    override def hasEstimate: Boolean = statement.exists(_.isTold)
+
+    override private[spark] def grant(rows: Long, reason: FetchReason): Boolean = otherRows.grant(rows, reason, terms)
+
+    override def moved(rows: Long): Unit = otherRows.add(rows)
 
     override def sent(rowsOfLayout: Long, networkBytes: Long): Unit = QueryStats.this.synchronized {
       layoutRows += rowsOfLayout
@@ -136,20 +137,15 @@ final class QueryStats private[spark] (
 
   private[spark] def tell(): Unit = {
     statement.foreach(_.enforce())
+    if (!otherRows.grant(0, FetchReason.Planned, terms)) throw spentOnRecovery
     rowLimit.charge(synchronized(rounds).map(_.takeCharge()).sum)
     hasTold = true
     onEstimate.accept(estimate)
   }
 
-  /**
-   * Whether a task may fetch so many rows of Spark's shuffles again. Each block holds itself to 1.5 times its own estimate,
-   * and so is charged that much. A bound has a reserve for fetching every row twice, so that is allowed in any case.
-   */
-  private[spark] def canFetchAgain(rows: Long): Boolean =
-    !hasTold || shuffleReads.repeatedRows + rows <= synchronized(exchangeRows.values.sum) || {
-      val told = estimate
-      rowsOutsideBlocks + rows <= 1.5 * (told.rows - told.blockRows + told.rowsAfterJoins)
-    }
+  /** Corrects the grant of a task that has ended by what it really fetched again from Spark's shuffles. */
+  private[spark] def fetchedAgain(rowsBeyondGrant: Long): Unit =
+    if (rowsBeyondGrant != 0) otherRows.addRepeated(rowsBeyondGrant, terms)
 
   private[spark] def addRowsAfterJoins(bound: RowEstimate): Unit = synchronized(rowsAfterJoins += bound)
 
@@ -184,16 +180,22 @@ final class QueryStats private[spark] (
   private[spark] def aboutToRead(shuffle: Int, rows: Long): Unit =
     rowLimit.charge(if (synchronized(chargedShuffles.add(shuffle))) rows else 0)
 
-  private[spark] def exchanged(exchange: Int, rows: Long, networkBytes: Long): Unit = synchronized {
-    exchangeRows(exchange) = rows
-    exchangeBytes(exchange) = networkBytes
+  private[spark] def exchanged(exchange: Int, rows: Long, networkBytes: Long): Unit = {
+    if (!otherRows.grantExchange(exchange, rows, terms)) throw spentOnRecovery
+    synchronized(exchangeBytes(exchange) = networkBytes)
   }
 
   private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty || reductions.nonEmpty)
 
   private[spark] def scans: Seq[ScanEstimate] = synchronized(reductions).flatMap(_.scans)
 
-  private def rowsOutsideBlocks: Long = synchronized(exchangeRows.values.sum + movedRows) + shuffleReads.repeatedRows
+  private def terms: Option[OtherRows.Terms] = Option.when(hasTold) {
+    val told = estimate
+    OtherRows.Terms(told.rows - told.blockRows + told.rowsAfterJoins, synchronized(rounds))
+  }
+
+  private def spentOnRecovery = new RetryBudgetExhaustedException(
+    "So many rows have been fetched again that the query's next step would pass 1.5 times its estimate. Run it again.")
 
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 

@@ -118,6 +118,7 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
         // A shuffle that is reused has a plan for each of its readers, and each fetches it.
         if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
         watch.aboutToRead(stage.plan.id, rows(stage))
+        for (written <- stage.mapStats) watch.shuffleReads.written(written.shuffleId, rows(stage))
         watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
       case stage: BroadcastQueryStageExec =>
         // The driver gathers the rows, and each executor fetches a copy.

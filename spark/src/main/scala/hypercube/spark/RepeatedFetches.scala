@@ -5,7 +5,7 @@ import java.util.Properties
 import scala.collection.mutable
 
 import hypercube.core.error.ErrorCode
-import hypercube.spark.estimate.ShuffleReads
+import hypercube.spark.estimate.{FetchReason, ShuffleReads}
 import org.apache.spark.{ExecutorLostFailure, Resubmitted, SparkContext, Success}
 import org.apache.spark.scheduler._
 import org.apache.spark.sql.hypercube.ShuffleFiles
@@ -26,30 +26,44 @@ private final class RepeatedFetches(context: SparkContext, watchOf: Properties =
   private val stages = mutable.Map.empty[Int, Stage]
   private val stagesOfJob = mutable.Map.empty[Int, Seq[Int]]
 
-  override def onJobStart(job: SparkListenerJobStart): Unit = stagesOfJob(job.jobId) = job.stageIds
+  /** The shuffle that each stage of those jobs writes. */
+  private val shuffles = mutable.Map.empty[Int, Int]
 
-  override def onJobEnd(job: SparkListenerJobEnd): Unit =
-    stagesOfJob
-      .remove(job.jobId)
-      .foreach(own => stages --= own.filterNot(id => stagesOfJob.values.exists(_.contains(id))))
+  override def onJobStart(job: SparkListenerJobStart): Unit = {
+    stagesOfJob(job.jobId) = job.stageIds
+    shuffles ++= job.stageInfos.flatMap(info => ShuffleFiles.writtenBy(info).map(info.stageId -> _))
+  }
+
+  override def onJobEnd(job: SparkListenerJobEnd): Unit = for (own <- stagesOfJob.remove(job.jobId)) {
+    val ended = own.filterNot(id => stagesOfJob.values.exists(_.contains(id)))
+    stages --= ended
+    shuffles --= ended
+  }
 
   override def onStageSubmitted(submitted: SparkListenerStageSubmitted): Unit =
     for (properties <- Option(submitted.properties); watch <- watchOf(properties)) {
       val info = submitted.stageInfo
       // A later job that needs a lost shuffle makes a new stage for it.
       val work = ShuffleFiles.writtenBy(info).toLeft(info.stageId)
-      stages(info.stageId) = Stage(watch, work)
+      val rows = info.parentIds.flatMap(shuffles.get).map(watch.shuffleReads.rowsOf).sum
+      // A later attempt at the stage has only the tasks that are missing.
+      if (!stages.get(info.stageId).exists(_.watch eq watch)) {
+        stages(info.stageId) = Stage(watch, work, rows / info.numTasks.max(1))
+      }
     }
 
   override def onTaskStart(task: SparkListenerTaskStart): Unit = for {
     stage <- stages.get(task.stageId)
-    rows <- stage.watch.shuffleReads.ofEarlierAttempts(stage.work, task.taskInfo.partitionId)
-    if !stage.watch.canFetchAgain(rows)
+    rows = stage.watch.shuffleReads.ofAnotherAttempt(stage.work, task.taskInfo.partitionId, stage.meanRows)
+    if rows > 0
   } {
-    val reason =
-      s"[${ErrorCode.SLACK_EXHAUSTED}] Fetching the rows of one of Spark's shuffles once more would " +
-        "pass 1.5 times the query's estimate. Run it again."
-    for ((job, own) <- stagesOfJob if own.contains(task.stageId)) context.cancelJob(job, reason)
+    if (stage.watch.listener.grant(rows, FetchReason.Recovery)) stage.granted(task.taskInfo.taskId) = rows
+    else {
+      val reason =
+        s"[${ErrorCode.SLACK_EXHAUSTED}] Fetching the rows of one of Spark's shuffles once more would " +
+          "pass 1.5 times the query's estimate. Run it again."
+      for ((job, own) <- stagesOfJob if own.contains(task.stageId)) context.cancelJob(job, reason)
+    }
   }
 
   override def onTaskEnd(task: SparkListenerTaskEnd): Unit =
@@ -57,13 +71,21 @@ private final class RepeatedFetches(context: SparkContext, watchOf: Properties =
       val metrics = Option(task.taskMetrics).map(_.shuffleReadMetrics)
       val attempt =
         ShuffleReads.Attempt(metrics.fold(0L)(_.recordsRead), isKnown = !task.reason.isInstanceOf[ExecutorLostFailure])
-      stage.watch.shuffleReads.add(stage.work, task.taskInfo.partitionId, attempt)
+      val repeated = stage.watch.shuffleReads.add(stage.work, task.taskInfo.partitionId, attempt)
+      stage.watch.fetchedAgain(repeated - stage.granted.remove(task.taskInfo.taskId).getOrElse(0L))
       if (task.reason != Success) stage.watch.listener.sent(0, metrics.fold(0L)(_.remoteBytesRead))
     }
 }
 
 private object RepeatedFetches {
 
-  /** @param work the shuffle that it writes, or else its own number */
-  private final case class Stage(watch: QueryStats, work: Either[Int, Int])
+  /**
+   * @param work the shuffle that it writes, or else its own number
+   * @param meanRows what one of its tasks reads from shuffles
+   */
+  private final case class Stage(watch: QueryStats, work: Either[Int, Int], meanRows: Long) {
+
+    /** By running task, the rows that it may fetch again. */
+    val granted: mutable.Map[Long, Long] = mutable.Map.empty
+  }
 }

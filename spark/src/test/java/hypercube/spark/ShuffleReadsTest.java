@@ -10,23 +10,28 @@ class ShuffleReadsTest {
 
     @Test
     void theFirstFetchOfEachPartitionIsNoRepeat() {
-        reads.add("one", 0, new ShuffleReads.Attempt(100, true));
-        reads.add("one", 1, new ShuffleReads.Attempt(100, true));
-        reads.add("two", 0, new ShuffleReads.Attempt(100, true));
-        assertEquals(0, reads.repeatedRows());
+        assertEquals(0, reads.add("one", 0, new ShuffleReads.Attempt(100, true)));
+        assertEquals(0, reads.add("one", 1, new ShuffleReads.Attempt(100, true)));
+        assertEquals(0, reads.add("two", 0, new ShuffleReads.Attempt(100, true)));
     }
 
     @Test
     void aFailedAttemptCostsWhatItHadRead() {
-        reads.add("one", 0, new ShuffleReads.Attempt(30, true));
-        reads.add("one", 0, new ShuffleReads.Attempt(100, true));
-        assertEquals(30, reads.repeatedRows());
+        assertEquals(0, reads.add("one", 0, new ShuffleReads.Attempt(30, true)));
+        assertEquals(30, reads.add("one", 0, new ShuffleReads.Attempt(100, true)));
     }
 
     @Test
     void oneThatWasLostCostsAWholeFetch() {
+        assertEquals(0, reads.add("one", 0, new ShuffleReads.Attempt(0, false)));
+        assertEquals(100, reads.add("one", 0, new ShuffleReads.Attempt(100, true)));
+    }
+
+    @Test
+    void afterTwoLostAttemptsAThirdIsChargedForBoth() {
         reads.add("one", 0, new ShuffleReads.Attempt(0, false));
-        reads.add("one", 0, new ShuffleReads.Attempt(100, true));
-        assertEquals(100, reads.repeatedRows());
+        assertEquals(0, reads.ofAnotherAttempt("one", 0, 100));
+        reads.add("one", 0, new ShuffleReads.Attempt(0, false));
+        assertEquals(200, reads.ofAnotherAttempt("one", 0, 100));
     }
 }

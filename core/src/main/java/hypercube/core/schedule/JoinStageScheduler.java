@@ -239,6 +239,11 @@ public final class JoinStageScheduler {
         return true;
     }
 
+    /** Gives up to so many rows of the retry budget to the query's other fetches, and returns how many. */
+    public synchronized long lend(long rows) {
+        return accounting.lend(rows, budget.rows() + accounting.extraRows());
+    }
+
     /**
      * The run is over, and the executors have dropped their groups. Whatever is claimed later belongs to another run.
      */

@@ -21,6 +21,7 @@ final class ShuffleAccounting {
     private final long leastEstimate;
     private final Map<String, Long> byExecutor = new HashMap<>();
     private long limit;
+    private long lendable;
     private long rows;
     private long bytes;
 
@@ -28,7 +29,8 @@ final class ShuffleAccounting {
      * The estimate is the planned rows, unless losing one executor may cost over half of them. Then it includes a
      * reserve, so that the promise also covers that loss. A full reserve covers fetching every row twice.
      *
-     * @param rereadRows are fetched by mappers without a grant, so they raise the estimate and not the limit
+     * @param rereadRows are fetched by mappers after a loss. They raise the estimate and not the limit, and are
+     *     granted through {@link #lend}
      */
     ShuffleAccounting(
             long plannedRows,
@@ -43,8 +45,8 @@ final class ShuffleAccounting {
         this.leastEstimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
         long withFullReserve = Math.max(leastEstimate, (long) Math.ceil(2 * plannedRows / PROMISE));
         this.estimate = hasFullReserve ? withFullReserve : leastEstimate;
-        this.rereadReserve = Math.min((long) Math.ceil(rereadRows / PROMISE), withFullReserve - estimate);
-        this.limit = (long) (PROMISE * estimate);
+        this.rereadReserve = (long) Math.ceil(rereadRows / PROMISE);
+        renew();
     }
 
     /** The most rows that the plan gives one executor. */
@@ -121,6 +123,19 @@ final class ShuffleAccounting {
     /** Restores the whole retry budget, for a run that follows one which failed or was cancelled. */
     void renew() {
         limit = rows + (long) (PROMISE * estimate);
+        lendable = (long) (PROMISE * estimate()) - (long) (PROMISE * estimate);
+    }
+
+    /**
+     * Gives up to so many rows to fetches outside the round, and returns how many. The reserve for reading inputs again
+     * goes first, and then the limit is lowered by {@code spare} rows at most.
+     */
+    long lend(long wanted, long spare) {
+        long reserved = Math.min(wanted, lendable);
+        long more = Math.min(wanted - reserved, Math.max(0, spare));
+        lendable -= reserved;
+        limit -= more;
+        return reserved + more;
     }
 
     /** Forgets what the executors that are no longer alive had fetched, and returns those executors. */

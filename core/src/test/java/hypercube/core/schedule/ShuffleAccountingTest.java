@@ -2,6 +2,7 @@ package hypercube.core.schedule;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -9,11 +10,28 @@ class ShuffleAccountingTest {
     private static final long PLANNED = 1200;
 
     @ParameterizedTest
-    @CsvSource({"300, 0, 1800, 1200", "300, 150, 1800, 1300", "900, 150, 2100, 1500", "900, 600, 2100, 1600"})
-    void inputsThatAreReadAgainRaiseTheEstimateUpToAFullReserve(long exposure, long reread, long limit, long estimate) {
+    @CsvSource({
+        "300, 0, 1800, 1200",
+        "300, 150, 1800, 1300",
+        "900, 150, 2100, 1500",
+        "900, 600, 2100, 1800",
+        "1200, 600, 2400, 2000"
+    })
+    void inputsThatAreReadAgainRaiseTheEstimateAndNotTheLimit(long exposure, long reread, long limit, long estimate) {
         var accounting = new ShuffleAccounting(PLANNED, exposure, 0, false, reread);
 
         assertEquals(estimate, accounting.estimate());
         assertEquals(limit, accounting.left());
+    }
+
+    @Test
+    void theirReserveIsLentFirstAndThenWhatTheRoundCanSpare() {
+        var accounting = new ShuffleAccounting(PLANNED, 300, 0, false, 150);
+
+        assertEquals(100, accounting.lend(100, 600));
+        assertEquals(1800, accounting.left());
+        assertEquals(650, accounting.lend(1000, 600));
+        assertEquals(PLANNED, accounting.left());
+        assertEquals(0, accounting.lend(1, 0));
     }
 }

@@ -38,13 +38,24 @@ private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Se
       listener: QueryListener): () => RDD[InternalRow]
 }
 
-/** @param direct by source, those that are nothing but a scan */
+/**
+ * @param direct by source, those that are nothing but a scan
+ * @param mostShards as in [[SurvivorRows]]
+ */
 private[spark] final class GridBlock private[batch] (
     written: MultiJoin,
     inputs: Seq[JoinSource],
-    direct: Map[Int, ReducedInput])
+    direct: Map[Int, ReducedInput],
+    mostShards: Double)
     extends ReducedJoin(written, inputs) {
-  private def survivors: Long = inputs.flatMap(_.plan.collect { case scan: SurvivorScan => scan.count }).sum
+  private def survivors: SurvivorRows = {
+    val (gathered, spread) = inputs.zipWithIndex
+      .flatMap { case (input, source) =>
+        input.plan.collect { case scan: SurvivorScan => scan.count -> (scan.isOneTask && !direct.contains(source)) }
+      }
+      .partition(_._2)
+    SurvivorRows(spread.map(_._1).sum, gathered.map(_._1).sum, mostShards)
+  }
 
   override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
     new MultiwayJoinExecution(session, scope, this, conf, new JoinProgress(round), direct, survivors = survivors)
@@ -109,7 +120,7 @@ private[spark] final class SingleCellBlock private[batch] (
     }
     () => {
       val running = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
-      account.execution.id = account.execution.id.orElse(running)
+      for (own <- account.execution) own.id = own.id.orElse(running)
       val join =
         SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))
       val inputs = sources.map(inOnePartition(session, _))

@@ -34,7 +34,7 @@ private object ReducedPlan {
     def closed(plan: LogicalPlan, ledger: Option[Int]): LogicalPlan = plan match {
       case scan: NumberedScan =>
         placement.atomOf.get(scan.number).fold(scan.written) { atom =>
-          val account = ledger.map(CellAccount(_, execution, mayBeLost, scan.number, survivors.counts(atom).rows))
+          val account = ledger.map(CellAccount(_, Some(execution), mayBeLost, scan.number, survivors.counts(atom).rows))
           if (placement.isGathered(scan)) survivors.gathered(scan, atom, account) else survivors.inPlace(scan, atom)
         }
       case wanted: WantedGroups => closed(wanted.child, ledger)
@@ -99,7 +99,7 @@ private object ReducedPlan {
           val scans = atoms.map(_.map(open.children).flatMap(scansOf))
           val fetched = scans.map(_.flatMap(scan => placement.atomOf.get(scan.number)).map(survivors.counts))
           val unreduced = scans.map(_.filterNot(scan => placement.atomOf.contains(scan.number)).map(_.table.rows).sum)
-          val account = CellAccount(id, execution, mayBeLost, CellAccount.UnreducedInput, 0)
+          val account = CellAccount(id, Some(execution), mayBeLost, CellAccount.UnreducedInput, 0)
           new SingleCellBlock(join, sources, survivors, account, fetched, unreduced)
         case None =>
           val direct = atoms.map(_.map(open.children)).zipWithIndex.collect {
@@ -108,7 +108,7 @@ private object ReducedPlan {
                   _.exprId) =>
               source -> survivors.byShard(placement.atomOf(scan.number))
           }
-          new GridBlock(join, sources, direct.toMap)
+          new GridBlock(join, sources, direct.toMap, survivors.mostShards)
       }
     }
 

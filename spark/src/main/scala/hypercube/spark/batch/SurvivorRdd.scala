@@ -22,7 +22,7 @@ private object SurvivorReading {
   case object InPlace extends SurvivorReading
 
   /** One partition. Its rows are those of a cell, or else the right side of a semi, anti or outer join. */
-  final case class InOneTask(cell: Option[CellAccount]) extends SurvivorReading
+  final case class InOneTask(account: Option[CellAccount]) extends SurvivorReading
 }
 
 /** What one partition of a [[SurvivorRdd]] reads. */
@@ -34,6 +34,7 @@ private final case class ShardGroup(shards: Seq[Int], keys: KeySelection = KeySe
  * @param handler the number under which the service answers tasks
  * @param groups the shards of each partition, and where it had best be computed
  * @param service lives as long as this does
+ * @param ledger that of the reading's account if it is no cell's. It too lives as long as this does
  */
 private final class SurvivorRdd(
     owner: SparkContext,
@@ -42,6 +43,7 @@ private final class SurvivorRdd(
     reading: SurvivorReading,
     @transient private val groups: Seq[(ShardGroup, Option[String])],
     @transient val service: SurvivorService,
+    @transient val ledger: Option[LookupLedger],
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
     with UnorderedRdd[ColumnarRows]
@@ -62,7 +64,7 @@ private final class SurvivorRdd(
     reading match {
       case SurvivorReading.InPlace if keys.heavyKey >= 0 && !fetcher.areHere(shards) => fetcher.inWaves(shards)
       case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(shard))
-      case SurvivorReading.InOneTask(cell) => Iterator(fetcher.all(shards, cell)).filter(_.size > 0)
+      case SurvivorReading.InOneTask(account) => Iterator(fetcher.all(shards, account)).filter(_.size > 0)
     }
   }
 
@@ -74,7 +76,8 @@ private final class SurvivorRdd(
     def fetcher = new SurvivorFetcher(handler, planned, keys, task)
     val isShardByShard = reading match {
       case SurvivorReading.InPlace => keys.heavyKey < 0 || fetcher.areHere(shards)
-      case SurvivorReading.InOneTask(cell) => cell.isEmpty && shards.nonEmpty && fetcher.areHere(shards)
+      case SurvivorReading.InOneTask(account) =>
+        !account.exists(_.isOfACell) && shards.nonEmpty && fetcher.areHere(shards)
     }
     if (isShardByShard) shards.iterator.flatMap(shard => fetcher.batches(shard, types))
     else compute(partition, task).flatMap(Batches.fromColumnar(_, types))

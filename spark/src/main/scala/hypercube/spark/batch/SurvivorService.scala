@@ -2,11 +2,14 @@ package hypercube.spark.batch
 
 import java.util.concurrent.CompletableFuture
 
+import scala.collection.mutable
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.report.JoinReport
+import hypercube.core.layout.KeySelection
+import hypercube.core.report.{JoinReport, RetryBudgetExhaustedException}
 import hypercube.spark.driver.{LayoutBudget, QueryListener, RequestHandler}
+import hypercube.spark.estimate.FetchReason
 import hypercube.spark.executor._
 
 /**
@@ -21,14 +24,30 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
   private var budget = new LayoutBudget
   private var listener: Option[QueryListener] = None
   private var noted = Vector.empty[JoinReport.Event]
+  private var hasEstimate = false
+
+  /** The rows that tasks have fetched from shards on other executors, by atom, keys and shard. */
+  private val fetched = mutable.Set.empty[(Int, KeySelection, Int)]
 
   def events: Seq[JoinReport.Event] = synchronized(noted)
 
-  /** Rows that tasks fetch outside the estimate are counted for this listener. */
-  def reportTo(query: QueryListener): Unit = synchronized {
-    listener = Some(query)
-    budget = query.layouts
-    reduction.tellTo(budget)
+  /** Rows that tasks fetch outside any block are charged to this listener. */
+  def reportTo(query: QueryListener): Unit = {
+    val isEstimated = query.hasEstimate
+    synchronized {
+      listener = Some(query)
+      hasEstimate = isEstimated
+      budget = query.layouts
+      reduction.tellTo(budget)
+    }
+  }
+
+  /** Charges the query for a fetch outside any block, and says whether it may go ahead. */
+  def grant(rows: Long, reason: FetchReason): Boolean = synchronized((listener, hasEstimate)) match {
+    case (Some(query), true) => query.grant(rows, reason)
+    case (query, _) =>
+      query.foreach(_.moved(rows))
+      true
   }
 
   /** It forgets the listener too, which may refer to the plan whose end frees this service. */
@@ -36,6 +55,7 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
     synchronized {
       latest = None
       listener = None
+      fetched.clear()
       budget = new LayoutBudget
     }
     reduction.release()
@@ -49,6 +69,14 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
     case DriverRequest.SurvivorsUnreadable(survivors, executor, reason) =>
       for (run <- ended if run.generation.id == survivors.generation && run.id == survivors.reduction) {
         run.generation.cutOff(reason, Seq(executor))
+      }
+    case DriverRequest.ChargeShards(atom, keys, shards, rows) =>
+      val isRecovery = synchronized(
+        shards.map(shard => fetched.add((atom, keys, shard))).contains(false) || noted.nonEmpty)
+      if (grant(rows, if (isRecovery) FetchReason.Recovery else FetchReason.Placement)) ()
+      else {
+        val reason = "Fetching the rows of a lost executor once more would shuffle over 1.5 times the estimate"
+        FailureReply(MessageSerializer.write(new RetryBudgetExhaustedException(reason)))
       }
     case DriverRequest.SurvivorsMoved(otherRows, bytes) =>
       for (query <- synchronized(listener)) {

@@ -6,7 +6,7 @@ import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.driver.{DriverRuntime, JoinProgress, QueryListener, ReducedInput}
-import hypercube.spark.executor.CellAccount
+import hypercube.spark.executor.{CellAccount, ExecutorCommand}
 import hypercube.spark.inplace.{KeyPlacement, ShardPartitioning}
 import hypercube.spark.recognise.MultiJoin
 import hypercube.spark.recognise.scans.NumberedScan
@@ -67,7 +67,16 @@ private[spark] final class Survivors private[batch] (
   private[batch] def gathered(scan: NumberedScan, atom: Int, cell: Option[CellAccount]): SurvivorScan = {
     if (cell.isEmpty) gatheredRows += counts(atom).rows
     val shards = if (counts(atom).rows == 0) Nil else 0 until assignment.shards
-    scanOf(scan, atom, rdd(atom, SurvivorReading.InOneTask(cell), Seq(ShardGroup(shards))), SinglePartition)
+    val lookup = Option.when(cell.isEmpty && shards.nonEmpty && !runtime.context.isLocal)(openLookup(scan, atom))
+    val reading = SurvivorReading.InOneTask(cell.orElse(lookup.map(_._1)))
+    scanOf(scan, atom, rdd(atom, reading, Seq(ShardGroup(shards)), lookup.map(_._2)), SinglePartition)
+  }
+
+  private def openLookup(scan: NumberedScan, atom: Int): (CellAccount, LookupLedger) = {
+    val (id, ledger) = (runtime.scheduler.newShuffleId(), new LookupLedger(service, runtime.scheduler))
+    runtime.open(id, ledger)
+    lease.onRelease(runtime.tell(ledger.drop(), ExecutorCommand.Drop(id)))
+    (CellAccount(id, None, mayBeLost = true, scan.number, counts(atom).rows), ledger)
   }
 
   /**
@@ -86,6 +95,10 @@ private[spark] final class Survivors private[batch] (
       val groups = byOwner(counts(atom).rows).map(ShardGroup(_))
       scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, groups), UnknownPartitioning(0))
   }
+
+  /** The largest fraction of the shards that one executor holds. */
+  private[batch] def mostShards: Double =
+    (0 until assignment.members).map(assignment.count).max.toDouble / assignment.shards
 
   /** For a grid's passes, which read the shards without a copy. */
   private[batch] def byShard(atom: Int): ReducedInput = {
@@ -126,7 +139,11 @@ private[spark] final class Survivors private[batch] (
       scan.table,
       new SurvivingAtom(degrees, atom))
 
-  private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
+  private def rdd(
+      atom: Int,
+      reading: SurvivorReading,
+      groups: Seq[ShardGroup],
+      ledger: Option[LookupLedger] = None): RDD[ColumnarRows] = {
     val located = groups.map { group =>
       group -> group.shards.headOption.filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0).map {
         shard =>
@@ -134,7 +151,15 @@ private[spark] final class Survivors private[batch] (
           runtime.scheduler.locationOf(owner.host, owner.executor)
       }
     }
-    new SurvivorRdd(runtime.context, handler, service.firstLocation(atom).survivors, reading, located, service, lease)
+    new SurvivorRdd(
+      runtime.context,
+      handler,
+      service.firstLocation(atom).survivors,
+      reading,
+      located,
+      service,
+      ledger,
+      lease)
   }
 }
 

@@ -68,6 +68,9 @@ final class JoinProgress(round: Int) {
     rows
   }
 
+  /** As [[JoinLedger.lend]]. */
+  private[spark] def lend(rows: Long): Long = synchronized(ledger).fold(0L)(_.lend(rows))
+
   /** For a round whose estimate may be loose, so that it must not be held against a limit. */
   private[driver] def chargesByTasks(): Unit = synchronized { isCharged = true }
 

@@ -34,7 +34,7 @@ private[spark] final class MultiwayJoinExecution(
     progress: JoinProgress,
     reduced: Map[Int, ReducedInput] = Map.empty,
     limit: RowLimit = RowLimit.none,
-    survivors: Long = 0) {
+    survivors: SurvivorRows = SurvivorRows.Zero) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
   private val room = new Room(runtime, conf)

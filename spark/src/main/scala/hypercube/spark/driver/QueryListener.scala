@@ -1,5 +1,6 @@
 package hypercube.spark.driver
 
+import hypercube.spark.estimate.FetchReason
 import org.apache.spark.sql.classic.SparkSession
 
 /** Is told of a query's rounds, estimates and waits as they happen. */
@@ -38,7 +39,13 @@ trait QueryListener {
   /** Charges the query for the copies that are about to be made of a join's side. It may throw to refuse them. */
   def copied(operator: Int, rows: Long, networkBytes: Long): Unit
 
-  /** Counts rows that moved outside the cube. */
+  /** Whether the statement that this thread works for has told its estimate. One without a join has none. */
+  def hasEstimate: Boolean
+
+  /** Counts rows that are about to move outside the cube, unless they would pass 1.5 times the estimate. */
+  private[spark] def grant(otherRows: Long, reason: FetchReason): Boolean
+
+  /** Counts rows that moved outside the cube without a grant. A negative number takes back a part of a grant. */
   def moved(otherRows: Long): Unit
 
   /** Counts the rows of a layout that was built for the query, and what it and the reduction sent between executors. */

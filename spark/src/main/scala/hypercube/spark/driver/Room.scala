@@ -41,7 +41,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
       plan: GridPlan,
       mapped: MapPassResult,
       capacity: ClusterCapacity,
-      survivors: Long,
+      survivors: SurvivorRows,
       hasRunConcurrently: () => Boolean): JoinStageScheduler = {
     val cells = plan.grid.cells.size
     val slots = capacity.machines * capacity.cores
@@ -60,7 +60,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
       capacity.machines,
       if (hasLongFetches) mappersShare else 0,
       conf.hasFullReserve,
-      (Room.UnevenShards * survivors / capacity.machines).ceil.toLong
+      survivors.afterALoss(mappersShare.max(Room.UnevenShards / capacity.machines))
     )
     new JoinStageScheduler(plan, mapped.totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }

@@ -7,22 +7,30 @@ private[spark] final class ShuffleReads {
   import ShuffleReads._
 
   private val partitions = mutable.Map.empty[(Any, Int), Partition]
-  private var repeated = 0L
+  private val shuffles = mutable.Map.empty[Int, Long]
 
-  /** Without the first fetch of each. */
-  def repeatedRows: Long = synchronized(repeated)
+  def written(shuffle: Int, rows: Long): Unit = synchronized(shuffles(shuffle) = rows)
 
-  /** The least that another attempt at the partition would fetch again. None if it has had no attempt that read anything. */
-  def ofEarlierAttempts(stage: Any, partition: Int): Option[Long] =
-    synchronized(partitions.get(stage -> partition).map(_.mostRows).filter(_ > 0))
+  def rowsOf(shuffle: Int): Long = synchronized(shuffles.getOrElse(shuffle, 0L))
 
-  def add(stage: Any, partition: Int, attempt: Attempt): Unit = synchronized {
+  /**
+   * What another attempt at the partition would add to the rows that were fetched again.
+   *
+   * @param meanRows of the stage's partitions. It stands in for attempts that left no figures, unless only one did
+   */
+  def ofAnotherAttempt(stage: Any, partition: Int, meanRows: Long): Long = synchronized {
+    partitions.get(stage -> partition).fold(0L) { earlier =>
+      val rows = if (earlier.unknown > 1 && earlier.mostRows == 0) meanRows else earlier.mostRows
+      earlier.after(Attempt(rows, isKnown = true)).repeatedRows - earlier.repeatedRows
+    }
+  }
+
+  /** Returns what the attempt adds to the rows that were fetched again. */
+  def add(stage: Any, partition: Int, attempt: Attempt): Long = synchronized {
     val before = partitions.getOrElse(stage -> partition, Partition(0, 0, 0))
-    val after =
-      if (attempt.isKnown) Partition(before.knownRows + attempt.rows, before.mostRows.max(attempt.rows), before.unknown)
-      else before.copy(unknown = before.unknown + 1)
+    val after = before.after(attempt)
     if (after != before) partitions(stage -> partition) = after
-    repeated += after.repeatedRows - before.repeatedRows
+    after.repeatedRows - before.repeatedRows
   }
 }
 
@@ -33,5 +41,9 @@ private[spark] object ShuffleReads {
 
   private final case class Partition(knownRows: Long, mostRows: Long, unknown: Int) {
     def repeatedRows: Long = knownRows + unknown * mostRows - mostRows
+
+    def after(attempt: Attempt): Partition =
+      if (attempt.isKnown) Partition(knownRows + attempt.rows, mostRows.max(attempt.rows), unknown)
+      else copy(unknown = unknown + 1)
   }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet
 
 import scala.util.Using
 
+import hypercube.core.layout.KeySelection
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import org.apache.spark.{SparkEnv, TaskContext}
@@ -73,18 +74,21 @@ object DriverRequest {
   /** For a reader that cannot reach the shard's owner. Answered with the blocks that the owner would have sent. */
   final case class RelaySurvivors(survivors: SurvivorSet, shard: Int) extends DriverRequest
 
-  /** Survivors have come from other executors. `otherRows` are those among them that no estimate covers. */
+  /** Asks leave to fetch so many rows that are best read where they lie. Answered with a failure if they cannot be afforded. */
+  final case class ChargeShards(atom: Int, keys: KeySelection, shards: Seq[Int], rows: Long) extends DriverRequest
+
+  /** A fetch of survivors has ended. `otherRows` is how many more came from other executors than the query was charged for. */
   final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
 
   /**
-   * Asks leave to fetch an input of a single cell. A task and any task that redoes it are the same reader. Answered with
+   * Asks leave to fetch survivors that one task gathers. A task and any task that redoes it are the same reader. Answered with
    * false if the task is to be started again on an executor that has kept the input.
    */
   final case class ChargeSurvivors(task: TaskPlace, input: Int, rows: Long, reader: Long) extends DriverRequest
 
   /** Comes before a task fetches anything for a single cell. Answered with whether it may run on its executor. */
   final case class PlaceCell(task: TaskPlace, reader: Long) extends DriverRequest
-  final case class CellFetched(input: Int, bytes: Long, keeper: Option[String]) extends DriverRequest
+  final case class CellFetched(input: Int, bytes: Long, executor: String, isKept: Boolean) extends DriverRequest
   final case class CellFailed(executor: String, reader: Long, cause: Array[Byte], isInTheData: Boolean)
       extends DriverRequest
 

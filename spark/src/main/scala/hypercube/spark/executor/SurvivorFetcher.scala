@@ -68,25 +68,40 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   private def fetched(shard: Int): Iterator[ColumnarRows] = inWaves(Seq(shard))
 
   private def take(shards: Seq[Int]): Seq[TileBlock] = {
+    val rows = if (areHere(shards)) 0L else countRemote(shards)
+    if (rows > 0) runtime.ask[Any](handler, DriverRequest.ChargeShards(planned.atom, keys, shards.toVector, rows))
     fetch(shards)
-    reportRemote(areEstimated = false)
+    report(remoteRows - rows)
     shards.flatMap(arrived.remove(_).get)
   }
 
-  /** All in one chunk. If they are rows of a cell, they are charged before they move. */
-  def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
+  /** The driver does not know how many survivors a shard has. Blocks without columns tell that, and move no row. */
+  private def countRemote(shards: Seq[Int]): Long = {
+    val counter = new SurvivorFetcher(handler, planned.copy(columns = Array.empty), keys, task)
+    counter.hasDoubts = hasDoubts
+    counter.fetch(shards)
+    hasDoubts = counter.hasDoubts
+    networkBytes += counter.networkBytes
+    counter.remoteRows
+  }
+
+  /** All in one chunk. They are charged before they move, unless they have no account because none can move. */
+  def all(shards: Seq[Int], account: Option[CellAccount]): ColumnarRows = {
     def fetchAll() = {
       fetch(shards)
-      reportRemote(areEstimated = cell.isDefined)
+      report(if (account.exists(_.isOfACell)) 0 else remoteRows - account.fold(0L)(_.rows))
       arrived.values.flatten.toSeq
     }
-    read(cell.fold(fetchAll())(_.keptOr(task)(fetchAll())))
+    read(account.fold(fetchAll()) { own =>
+      if (!own.isOfACell) own.declineIfUnsafe(task)
+      own.keptOr(task)(fetchAll())
+    })
   }
 
   private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, planned.columns.indices.toArray, 0)
 
-  private def reportRemote(areEstimated: Boolean): Unit = if (networkBytes > 0) {
-    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(if (areEstimated) 0 else remoteRows, networkBytes))
+  private def report(rowsBeyondCharge: Long): Unit = if (networkBytes > 0 || rowsBeyondCharge != 0) {
+    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(rowsBeyondCharge, networkBytes))
     remoteRows = 0
     networkBytes = 0
   }
@@ -103,7 +118,7 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
       .locate(planned)
       .filterNot(_ => hasDoubts)
       .orElse(runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(planned.atom)))
-      .map(location => location.copy(survivors = location.survivors.copy(keys = keys)))
+      .map(location => location.copy(survivors = location.survivors.copy(columns = planned.columns, keys = keys)))
   }
 
   /** The task's own executor comes last, since its shards are packed on this thread. */
