@@ -28,7 +28,8 @@ public final class ConnectError {
                 .or(() -> Optional.ofNullable(status.getCause()));
     }
 
-    private static Optional<ErrorInfo> infoIn(Status status, Metadata trailers) {
+    /** What Spark has said of the exception. */
+    public static Optional<ErrorInfo> infoIn(Status status, Metadata trailers) {
         try {
             var details = StatusProto.fromStatusAndTrailers(status, trailers).getDetailsList();
             return details.isEmpty()
