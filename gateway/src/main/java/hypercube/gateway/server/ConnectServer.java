@@ -3,6 +3,7 @@ package hypercube.gateway.server;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.connections.HalfOpenConnectionReaper;
 import hypercube.gateway.internals.ConnectService;
+import hypercube.gateway.internals.SessionArtifacts;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.disk.LocationParser;
 import java.io.File;
@@ -41,6 +42,8 @@ final class ConnectServer {
                 .addService(ConnectService.start(spark));
         // Spark's failures are kept by a session, whose user is known only after authentication.
         server.intercept(new ErrorCodeInterceptor(spark));
+        SessionArtifacts.hideFromOtherJobs(spark);
+        server.intercept(new ArtifactInterceptor());
         serverContext.quarantine().ifPresent(quarantine -> server.intercept(new QuarantineInterceptor(quarantine)));
         GatewaySetting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = ServerContext.folder(conf, "callers/" + GatewaySetting.NAME.text(conf));
@@ -61,6 +64,7 @@ final class ConnectServer {
         server.addTransportFilter(standby).intercept(standby);
         // This one is for the other interceptors' refusals.
         server.intercept(new ErrorCodeInterceptor(spark));
+        server.intercept(new LongErrorInterceptor());
         if (serverContext.users().isPresent()) {
             server.useTransportSecurity(
                     new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));
