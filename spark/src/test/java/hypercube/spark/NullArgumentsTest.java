@@ -147,7 +147,7 @@ class NullArgumentsTest {
         var arguments = new ArrayList<>(asJava(function.arguments()));
         var isOther = fixed.sessionState().sqlParser().parseExpression("id > 0");
         arguments.set(nullAt, new If(isOther, arguments.get(nullAt), new Literal(null, DataTypes.NullType)));
-        var call = (Expression) function.withNewChildren(asScala(arguments).toSeq());
+        var call = function.withNewChildren(asScala(arguments).toSeq());
         LogicalPlan plan = fixed.range(2)
                 .select(new Column(new ExpressionColumnNode(call, CurrentOrigin.get())))
                 .queryExecution()

@@ -58,9 +58,9 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
   private def withSessions(rows: LogicalPlan, span: Attribute, allKeys: Seq[Expression]): LogicalPlan = {
     val keys = allKeys.filterNot(_.references.contains(span)).map(key => withNormalFloats(withSortedMaps(key)))
     val fields = span.dataType.asInstanceOf[StructType].fields
-    val Seq(from, to) = fields.indices.map { at =>
+    def edge(at: Int): Alias =
       Alias(PreciseTimestampConversion(GetStructField(span, at), fields(at).dataType, LongType), fields(at).name)()
-    }
+    val (from, to) = (edge(0), edge(1))
     def greatest(value: Expression, by: Seq[Expression], last: Option[Expression], input: LogicalPlan): Window = {
       val order = last.map(_ => SortOrder(from.toAttribute, Ascending)).toSeq
       val frame = last.fold(SpecifiedWindowFrame(RowFrame, UnboundedPreceding, UnboundedFollowing))(
