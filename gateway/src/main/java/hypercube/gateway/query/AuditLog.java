@@ -5,12 +5,9 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.Json;
 import hypercube.gateway.access.User;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +22,7 @@ import org.sparkproject.connect.protobuf.Message;
 
 /**
  * Who ran what on which version, as a line of JSON when the request arrives, one when a query starts, and one when it
- * ends. A query whose start cannot be logged does not run here, and a standby is asked to take over.
+ * ends. A query whose start cannot be synced to disk does not run here, and a standby is asked to take over.
  *
  * <p>A long text goes on in further lines, since padding could otherwise hide its end. An analyst's request that is too
  * long for that is refused.
@@ -41,7 +38,7 @@ public final class AuditLog {
 
     private final String gateway;
     private final UnaryOperator<String> withoutTokens;
-    private final OutputStream out;
+    private final Optional<AuditFile> out;
     private final long longCharsPerHour;
     private final Map<String, Long> longCharsByAnalyst = new HashMap<>();
     private long hourStartNanos = System.nanoTime();
@@ -58,12 +55,7 @@ public final class AuditLog {
         this.gateway = gateway;
         this.withoutTokens = withoutTokens;
         this.longCharsPerHour = longCharsPerHour;
-        if (file.isPresent()) {
-            Files.createDirectories(file.get().toAbsolutePath().getParent());
-            out = Files.newOutputStream(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        } else {
-            out = OutputStream.nullOutputStream();
-        }
+        out = file.isPresent() ? Optional.of(new AuditFile(file.get())) : Optional.empty();
     }
 
     /**
@@ -85,6 +77,7 @@ public final class AuditLog {
     public void starting(String user, String action) {
         try {
             write(user, action, "started", Map.of());
+            sync();
         } catch (UncheckedIOException e) {
             throw unwritable(e);
         }
@@ -105,6 +98,7 @@ public final class AuditLog {
         QuerySubmission request = query.request();
         try {
             writeWhole(request.user(), request.action(), "started", details(query), request.text());
+            sync();
         } catch (UncheckedIOException e) {
             throw unwritable(e);
         }
@@ -205,11 +199,12 @@ public final class AuditLog {
         details.forEach((key, value) -> line.put(
                 key,
                 value instanceof String text ? StringUtils.abbreviate(withoutTokens.apply(text), LINE_CHARS) : value));
-        try {
-            // A text may hold half a character. A Writer would refuse it, keep it, and so refuse every later line too.
-            out.write((Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            throw new UncheckedIOException("The audit log cannot be written: " + e.getMessage(), e);
-        }
+        // A text may hold half a character. A Writer would refuse it, keep it, and so refuse every later line too.
+        out.ifPresent(file -> file.append((Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Holds no lock, so that queries which start together share the wait. */
+    private void sync() {
+        out.ifPresent(AuditFile::sync);
     }
 }

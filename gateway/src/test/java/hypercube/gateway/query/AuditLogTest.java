@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +30,28 @@ class AuditLogTest {
                 new QuerySubmission("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
         var refusal = assertThrows(RuntimeException.class, () -> log.started(query));
         assertEquals(ErrorCode.GATEWAY_UNAVAILABLE, CodedFailure.of(refusal).code());
+    }
+
+    @Test
+    void eachStartIsSyncedEvenByAnInterruptedThread(@TempDir Path folder) throws IOException {
+        Path file = folder.toRealPath().resolve("new/audit.jsonl");
+        Path events = folder.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            var log = new AuditLog("m1", Optional.of(file), text -> text);
+            Thread.currentThread().interrupt();
+            log.started(queryOf(analyst("ann"), "SELECT 1"));
+            assertTrue(Thread.interrupted());
+            log.starting("bob", "expire");
+            recording.dump(events);
+        }
+        var synced = RecordingFile.readAllEvents(events).stream()
+                .map(event -> Path.of(event.getString("path")))
+                .toList();
+        assertEquals(2, synced.stream().filter(file::equals).count());
+        assertTrue(synced.contains(file.getParent()));
+        assertEquals(2, Files.readAllLines(file).size());
     }
 
     @Test
