@@ -2,7 +2,6 @@ package hypercube.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.awt.image.BufferedImage;
@@ -50,7 +49,10 @@ public final class Chromium {
                 new ProcessBuilder(command).redirectError(log.toFile()).start();
         String elements = new String(browser.getInputStream().readAllBytes(), UTF_8);
         assertEquals(0, browser.waitFor());
-        assertFalse(Files.readString(log).contains(":CONSOLE"), Files.readString(log));
+        // The browser's own pages log there too, for one if it has no network.
+        var messages = Files.readAllLines(log).stream()
+                .filter(line -> line.contains(":CONSOLE") && !line.contains(", source: chrome://"));
+        assertEquals(List.of(), messages.toList());
         return elements.replaceAll("(?s)<script.*?</script>", "");
     }
 
