@@ -126,7 +126,7 @@ class BadInputTest {
         Files.write(file, bytes);
         assertThrows(SparkException.class, () -> it.rows("SELECT * FROM t"));
         Files.delete(file);
-        assertThrows(SparkException.class, () -> it.rows("SELECT * FROM t"));
+        assertFails(ErrorCode.CORRUPT_STORE, "damaged or lost", () -> it.rows("SELECT * FROM t"));
     }
 
     /** The good table comes first, so that its files are written before the bad one is read. */
