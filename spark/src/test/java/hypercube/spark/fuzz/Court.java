@@ -103,11 +103,18 @@ record Court(Engines engines) {
                 || outcome.singleCells() > 0 && !outcome.fallbacks().isEmpty();
     }
 
-    /** If one executor may hold all of a block's rows, 1.5 times the estimate must cover shuffling each of them twice. */
+    /**
+     * If one executor may hold all of a block's rows, 1.5 times the estimate must cover shuffling each of them twice, and
+     * fetching each survivor of a reduction to map it again.
+     */
     private static double withFullReserve(Outcome outcome) {
-        return outcome.report().blocks().stream()
+        double blocks = outcome.report().blocks().stream()
                 .mapToDouble(block -> Math.ceil(2 * block.rows() / 1.5))
                 .sum();
+        double survivors = outcome.report().estimate().scans().stream()
+                .mapToDouble(scan -> Math.ceil(scan.rows() / 1.5))
+                .sum();
+        return blocks + survivors;
     }
 
     /**
