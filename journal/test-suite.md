@@ -27,8 +27,8 @@ All but huge pages were kept. An archive takes 30 s to make, so no job waits for
 - `SmallExecutorsTest` took 23 minutes of processor time under C1, in hot loops. It has both compilers again; the gain is not measured.
 - The parallel collector with huge pages saved a method of `ManySchedulesTest` only 8% (80 s against 87), and was not kept.
 - A profile of `SparkSqlFilesTest` is flat: Spark's closure cleaner 18%, its rules 14%, and tasks 21%. Nothing in the harness stands out.
-- Most classes use about 1.2 of their two cores. One core each would take away real concurrency, so two such jobs share a pair.
-  A job that has shared looks light for ever after, so a recording run shares nothing.
+- Most classes use about 1.2 of their two cores. One core each would take away real concurrency, so two such jobs shared a pair.
+  That made their speed depend on their neighbour, and [was given up](a-steady-suite.md).
 - No more clusters are shared between tests. Most of those that start one break it.
 
 ## Where the time goes
