@@ -179,14 +179,13 @@ class KilledLoadsTest {
                 .number();
     }
 
-    /** Holds the first load that is under way when so many calls have followed the racer's first version. */
-    private static Interrupted holdingAfter(int calls) {
-        var hasPublished = new AtomicBoolean();
+    /** Holds the first load that is under way when so many calls have followed the racer's first acknowledgement. */
+    private static Interrupted holdingAfter(int calls, AtomicBoolean isCounting) {
         var left = new AtomicInteger(calls);
         var isHolding = new AtomicBoolean();
         var draft = new ThreadLocal<String>();
         return (call, proceed) -> {
-            if (hasPublished.get() && left.decrementAndGet() < 0 && draft.get() != null && !isHolding.getAndSet(true)) {
+            if (isCounting.get() && left.decrementAndGet() < 0 && draft.get() != null && !isHolding.getAndSet(true)) {
                 System.out.println("held " + draft.get());
                 Thread.sleep(TimeUnit.MINUTES.toMillis(20));
             }
@@ -195,7 +194,6 @@ class KilledLoadsTest {
                 draft.set(StringUtils.substringBetween(call, "[", "]"));
             } else if (call.equals("delete[" + draft.get() + "]")) {
                 draft.remove();
-                hasPublished.set(true);
             }
             return answer;
         };
@@ -206,8 +204,9 @@ class KilledLoadsTest {
         Path scratch = Files.createDirectory(Path.of(arguments[1], arguments[2]));
         System.setProperty("spark.local.dir", scratch.toString());
         Fixture it = Fixture.at(arguments[0], scratch);
+        var hasAcknowledged = new AtomicBoolean();
         var store = new Store(
-                Interrupted.disk(it.disk(), holdingAfter(Integer.parseInt(arguments[4]))),
+                Interrupted.disk(it.disk(), holdingAfter(Integer.parseInt(arguments[4]), hasAcknowledged)),
                 Duration.ofSeconds(Long.parseLong(arguments[3])));
         IntStream.range(0, THREADS)
                 .forEach(thread -> new Thread(() -> {
@@ -216,6 +215,7 @@ class KilledLoadsTest {
                                     String key = arguments[2] + "-" + thread + "-" + count;
                                     System.out.println("begun " + key);
                                     System.out.println("acknowledged " + key + " " + load(it, store, key));
+                                    hasAcknowledged.set(true);
                                 }
                             } catch (RuntimeException failure) {
                                 failure.printStackTrace();

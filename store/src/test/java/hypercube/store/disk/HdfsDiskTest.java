@@ -1,12 +1,14 @@
 package hypercube.store.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.version.VersionHistory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -61,6 +63,20 @@ class HdfsDiskTest {
             disk.touch("versions/1");
             NameNodeAdapter.enterSafeMode(hdfs.getNameNode(), true);
             assertEquals(1, new VersionHistory(disk).latest());
+        }
+    }
+
+    /** This is how a lease is renewed. */
+    @Test
+    void touchingAFileAgainGivesItThePresentTime() throws IOException {
+        try (MiniDFSCluster hdfs = builder().build()) {
+            StoreDisk disk = StoreDisk.at(hdfs.getURI() + "/store", new Configuration());
+            disk.touch("leases/1");
+            Instant taken = disk.list("leases").get(0).modified();
+            hdfs.getFileSystem().setTimes(disk.path("leases/1"), 1000, -1);
+            assertTrue(disk.list("leases").get(0).modified().isBefore(taken));
+            disk.touch("leases/1");
+            assertFalse(disk.list("leases").get(0).modified().isBefore(taken));
         }
     }
 
