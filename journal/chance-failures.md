@@ -67,3 +67,13 @@ These margins were measured on a busy computer, and left alone:
 | A new master hears from every gateway and worker | 0.2 s; under `--shake` one worker was too late | 2 s |
 | `OldDisksAndSilence` starts the last coordinator | 5.4 s | 20 s |
 | A Python test of the gateway under the usual time limit, with the gateway's start | 20 s at most | 60 s |
+
+## A second reading of the replaced tests
+
+| Test | Seen | Cause | Change |
+|---|---|---|---|
+| Both conformance jobs | By reading | They run pip themselves, and had been given a network with only a loopback | They keep the machine's network |
+| `test_nights_by_sql.py` | 4 of 5 runs on half a core | The 60 s of a file's first test included the gateway's start and first load. Those took up to 56 s, and the test itself up to 19 s | The limit of each of the gateway's Python tests leaves out its fixtures |
+| The same, an analyst's limit | By reading | It read the gauges once, when the night might not have handed in its second query | It waits until a query is waiting |
+| `KilledLoadsTest` | By reading | A racer could be killed before it had acknowledged any load | It counts calls from the first acknowledgement |
+| The same, on HDFS | By reading | With its long leases, no test of the store renewed one on HDFS | `HdfsDiskTest` touches a file again |

@@ -85,6 +85,8 @@ def test_an_analysts_night_runs_no_more_queries_than_the_analyst_may(gateway, ad
     night(single, {"a/one": ENDLESS, "b/two": f"{ENDLESS} WHERE id > 0"}, "single", ", detach => true")
     try:
         eventually(lambda: [row for row in single.sql("CALL queries()").collect() if row.phase != "queued"])
+        # The first query may begin before the night has handed in the second.
+        eventually(lambda: "hypercube_night_queries_waiting 0" not in gateway.page("metrics").splitlines())
         metrics = gateway.page("metrics").splitlines()
         assert {"hypercube_night_queries_running 1", "hypercube_night_queries_waiting 1"} <= set(metrics)
     finally:
