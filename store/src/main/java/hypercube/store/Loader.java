@@ -12,6 +12,7 @@ import hypercube.store.input.LoadInput;
 import hypercube.store.input.ReadErrorClassifier;
 import hypercube.store.input.StoredColumns;
 import hypercube.store.table.DataFileWriter;
+import hypercube.store.table.DecimalRescaler;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
@@ -60,7 +61,7 @@ record Loader(VersionPublisher publisher) {
                 List<LoadedTable> tables = new ArrayList<>();
                 inputs.forEach((table, input) -> tables.add(new LoadedTable(
                         table, written.get(table).rows(), written.get(table).schema(), input.notes())));
-                LoadVersion version = publish(load, written, transaction);
+                LoadVersion version = publish(spark, load, written, transaction);
                 if (version.load().equals(transaction.id())) {
                     tables.forEach(report);
                 }
@@ -109,14 +110,15 @@ record Loader(VersionPublisher publisher) {
                 publisher.disk().hadoop());
     }
 
-    private LoadVersion publish(LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction transaction)
+    private LoadVersion publish(
+            SparkSession spark, LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction transaction)
             throws IOException {
+        var rescaler = new DecimalRescaler(spark, publisher.snapshots(), publisher.disk(), transaction.folder());
         VersionPublisher.Revision revision = (tables, number) -> {
             for (String table : written.keySet()) {
                 SnapshotContents own = written.get(table);
-                SnapshotContents whole = appendedTo(load, table, tables)
-                        .map(old -> append(load, table, old, own))
-                        .orElse(own);
+                Optional<SnapshotContents> old = appendedTo(load, table, tables);
+                SnapshotContents whole = old.isEmpty() ? own : append(load, table, old.get(), own, rescaler);
                 tables.put(table, publisher.write(transaction, whole, number));
             }
             return true;
@@ -129,12 +131,16 @@ record Loader(VersionPublisher publisher) {
 
     /** A rival may have changed the table's columns since the input was checked. */
     private static SnapshotContents append(
-            LoadSpec load, String table, SnapshotContents old, SnapshotContents written) {
+            LoadSpec load, String table, SnapshotContents old, SnapshotContents written, DecimalRescaler rescaler)
+            throws IOException {
         InputSchema before = columnsOf(load, table, old);
         InputSchema files = new InputSchema("the appended files", written.schema());
         InputSchema after = before.admitting(files);
         after.requireIn(files);
-        return new SnapshotContents(after.schema(), old.files(), old.traits().widening(after.widerThanIn(before)))
+        return new SnapshotContents(
+                        after.schema(),
+                        rescaler.filesOf(old, after.schema()),
+                        old.traits().widening(after.widerThanIn(before)))
                 .followedBy(written.files());
     }
 

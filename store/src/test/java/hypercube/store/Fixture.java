@@ -82,6 +82,11 @@ record Fixture(Path folder, StoreDisk disk, Store store, SparkSession spark) {
         return store.load(spark, request(LoadSpec.Mode.APPEND, null, sources));
     }
 
+    /** Runs a statement that changes the table. */
+    void change(String table, String sql) {
+        VersionCatalog.of(spark).change(TableName.parse(table), PublishConditions.NONE, draft -> spark.sql(sql));
+    }
+
     Path csv(String text) {
         try {
             return Files.writeString(folder.resolve(UUID.randomUUID() + ".csv"), text);

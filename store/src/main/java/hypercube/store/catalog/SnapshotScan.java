@@ -1,12 +1,11 @@
 package hypercube.store.catalog;
 
-import hypercube.store.disk.UncheckedLocalFileSystem;
 import hypercube.store.table.ColumnBounds;
 import hypercube.store.table.DecodedSizes;
+import hypercube.store.table.FilePartitions;
+import hypercube.store.table.ParquetReaderFactories;
 import hypercube.store.table.SnapshotContents;
-import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.table.SplitPlanner;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,8 +21,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.apache.hadoop.fs.Path;
-import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -40,8 +37,6 @@ import org.apache.spark.sql.connector.read.Statistics;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.SupportsReportStatistics;
 import org.apache.spark.sql.connector.read.colstats.ColumnStatistics;
-import org.apache.spark.sql.execution.datasources.FilePartition;
-import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.internal.connector.SupportsMetadata;
 import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
@@ -165,7 +160,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
             OptionalLong own = DecodedSizes.of(
                     table.store().snapshots().pathOf(file),
                     wide,
-                    SparkSession.active().sessionState()::newHadoopConf);
+                    SparkSession.active().sparkContext()::hadoopConfiguration);
             if (own.isEmpty()) {
                 return SQLConf.get().defaultSizeInBytes();
             }
@@ -208,7 +203,10 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Function<SnapshotContents.File, InternalRow> hidden = hiddenValues();
         Arrays.setAll(
-                partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index), hidden, unchecked)));
+                partitions,
+                index -> table.store()
+                        .onDisk(() -> FilePartitions.of(
+                                table.store().snapshots(), index, tasks.get(index), hidden, unchecked)));
         return partitions;
     }
 
@@ -250,30 +248,6 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                 .toArray());
     }
 
-    private FilePartition partition(
-            int index,
-            List<SplitPlanner.RowGroupRange> ranges,
-            Function<SnapshotContents.File, InternalRow> hidden,
-            Set<String> unchecked)
-            throws IOException {
-        SnapshotMetadata snapshots = table.store().snapshots();
-        List<PartitionedFile> files = new ArrayList<>();
-        for (SplitPlanner.RowGroupRange range : ranges) {
-            Path path = snapshots.pathOf(range.file());
-            files.add(new PartitionedFile(
-                    hidden.apply(range.file()),
-                    SparkPath.fromPath(
-                            unchecked.contains(range.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
-                    range.start(),
-                    range.end() - range.start(),
-                    snapshots.hostsOf(range.file()),
-                    0,
-                    range.file().bytes(),
-                    Map$.MODULE$.empty()));
-        }
-        return new FilePartition(index, files.toArray(PartitionedFile[]::new));
-    }
-
     @Override
     public PartitionReaderFactory createReaderFactory() {
         // Parquet would cut a constant down to the narrower type of an older file.
@@ -282,11 +256,11 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         Filter[] filters = hints.stream()
                 .filter(hint -> Collections.disjoint(unfit, List.of(hint.references())))
                 .toArray(Filter[]::new);
-        return new DamageReportingReaders(ParquetReaderFactories.of(
+        return ParquetReaderFactories.of(
                 SparkSession.active(),
                 table.schema(),
                 columnsThat(name -> !table.hides(name)),
                 hiddenColumns(),
-                filters));
+                filters);
     }
 }

@@ -44,13 +44,19 @@ public record DataFileWriter(
     /** A small table gets small row groups, so that its scans still split evenly. */
     public static DataFileWriter of(
             SparkSession spark, StructType schema, long inputBytes, StoreDisk disk, String folder) throws IOException {
-        SQLConf settings = spark.sessionState().conf().clone();
-        SETTINGS.forEach(settings::setConfString);
-        Job job = Job.getInstance(spark.sessionState().newHadoopConf());
+        SQLConf settings = formatSettings();
+        Job job = Job.getInstance(spark.sparkContext().hadoopConfiguration());
         ParquetUtils.prepareWrite(settings, job, schema, new ParquetOptions(Map$.MODULE$.empty(), settings));
         var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), job.getConfiguration());
         int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 16, inputBytes >> 13));
         return new DataFileWriter(hadoop, disk.root().toString(), folder, schema, rowGroupRows, Long.MAX_VALUE);
+    }
+
+    /** Spark's defaults and {@link #SETTINGS}, without anything that a session has set. */
+    static SQLConf formatSettings() {
+        var settings = new SQLConf();
+        SETTINGS.forEach(settings::setConfString);
+        return settings;
     }
 
     /** Writes the rows on the executors. */

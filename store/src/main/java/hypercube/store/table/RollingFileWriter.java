@@ -82,7 +82,7 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
         IOUtils.closeQuietly(writer, out);
     }
 
-    private void add(InternalRow row, long addedIn) {
+    void add(InternalRow row, long addedIn) {
         try {
             if (out == null || addedIn != version) {
                 finishFile();
@@ -118,7 +118,8 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
                 .withWriterVersion(WriterVersion.PARQUET_2_0)
                 .withRowGroupSize(ROW_GROUP_BYTES)
                 .withRowGroupRowCountLimit(job.rowGroupRows());
-        writer = builder.build();
+        // Spark's writer takes its calendar from the running task's session, and not from the configuration.
+        writer = builder.withSqlSettings(DataFileWriter.formatSettings()).build();
     }
 
     private void finishFile() throws IOException {

@@ -13,12 +13,15 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.types.PhysicalDataType;
 import org.apache.spark.sql.catalyst.types.PhysicalLongType;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** Builds a Parquet writer of Spark's rows, whose schema is given in the configuration. */
 public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, RowWriterBuilder> {
+    private SQLConf sqlSettings = SQLConf.get();
+
     public RowWriterBuilder(FSDataOutputStream out) {
         super(new Target(out));
         try {
@@ -41,6 +44,11 @@ public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, R
         return this;
     }
 
+    RowWriterBuilder withSqlSettings(SQLConf settings) {
+        sqlSettings = settings;
+        return this;
+    }
+
     @Override
     protected RowWriterBuilder self() {
         return this;
@@ -49,7 +57,7 @@ public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, R
     @Override
     @SuppressWarnings("deprecation")
     protected WriteSupport<InternalRow> getWriteSupport(Configuration configuration) {
-        return new ParquetWriteSupport();
+        return SQLConf.withExistingConf(sqlSettings, ParquetWriteSupport::new);
     }
 
     /** Parquet's view of the stream. Closing it stays with the caller, so that a failed sync cannot go unnoticed. */

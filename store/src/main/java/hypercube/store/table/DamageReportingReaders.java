@@ -1,4 +1,4 @@
-package hypercube.store.catalog;
+package hypercube.store.table;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
