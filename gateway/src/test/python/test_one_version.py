@@ -184,3 +184,19 @@ def test_a_view_of_a_pivot_fails_once_its_values_change(open_gateway):
         with pytest.raises(Exception, match="TABLE_CHANGED"):
             spark.table(view).collect()
     assert spark.table("listed").first().card == 2
+
+
+def test_a_view_of_a_dataframe_follows_a_stored_view(open_gateway):
+    spark = open_gateway.connect()
+    file = open_gateway.folder / "fees.csv"
+    file.write_text("fee\n1\n")
+    load = f"CALL load(map('fees', array('{file}')), append => true)"
+    both = "SELECT (FROM by_name), (FROM by_text), (FROM total)"
+    spark.sql(load)
+    spark.sql("CREATE VIEW total AS SELECT sum(fee) AS fee FROM fees")
+    spark.table("total").createTempView("by_name")
+    spark.sql("FROM total").createTempView("by_text")
+    spark.sql(load)
+    assert list(spark.sql(both).first()) == [2, 2, 2]
+    spark.sql("CREATE OR REPLACE VIEW total AS SELECT sum(fee * 10) AS fee FROM fees")
+    assert list(spark.sql(both).first()) == [20, 20, 20]

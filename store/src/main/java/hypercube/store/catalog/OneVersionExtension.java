@@ -1,7 +1,5 @@
 package hypercube.store.catalog;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.TableDraft;
 import hypercube.store.version.LoadVersion;
 import java.util.Arrays;
@@ -37,6 +35,9 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         extensions.injectHintResolutionRule(TransposeSource::recorder);
         extensions.injectHintResolutionRule(session -> PivotSource.recorder());
         extensions.injectResolutionRule(session -> StoredView.expansion());
+        extensions.injectHintResolutionRule(session -> new HiddenColumnRules.RefuseAssignments());
+        extensions.injectResolutionRule(session -> new HiddenColumnRules.RewriteAtOnce());
+        extensions.injectPostHocResolutionRule(session -> new FileSearchRule());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
     }
@@ -53,8 +54,10 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             if (choosesVersion(plan)) {
                 VersionScope.unsettle(spark);
             }
-            VersionCatalog.draft().ifPresent(draft -> describe(plan, draft));
-            return StoredSubqueries.in(plan.transformUpWithSubqueries(new Binding()));
+            var tables = new Binding();
+            LogicalPlan current = plan.transformDownWithSubqueries(new ViewBinding(tables::versionIn));
+            VersionCatalog.draft().ifPresent(draft -> describe(current, draft));
+            return StoredSubqueries.in(current.transformUpWithSubqueries(tables));
         }
 
         /** The scan of the files that are rewritten has a table of Spark's own, and so does not count as a read. */
@@ -81,7 +84,14 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
     }
 
     private static final class Binding extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
-        private LoadVersion version;
+        private LoadVersion chosen;
+
+        LoadVersion versionIn(VersionCatalog catalog) {
+            if (chosen == null) {
+                chosen = catalog.versionForQuery();
+            }
+            return chosen;
+        }
 
         @Override
         public boolean isDefinedAt(LogicalPlan plan) {
@@ -98,9 +108,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             VersionCatalog catalog = pivot.map(source -> source.search().catalog())
                     .or(() -> TransposeSource.catalogOf(plan))
                     .orElseThrow();
-            if (version == null) {
-                version = catalog.versionForQuery();
-            }
+            LoadVersion version = versionIn(catalog);
             if (pivot.isPresent()) {
                 return pivot.get().check(plan, version.number());
             }
@@ -114,10 +122,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
                     : catalog.versionAsOf(relation.timeTravelSpec().get());
             SnapshotTable bound = catalog.table(read, analysed.name())
                     .filter(table -> table.schema().equals(ownColumns(relation)))
-                    .orElseThrow(() -> new CodedException(
-                            ErrorCode.TABLE_CHANGED,
-                            "In version %d, %s does not have the columns that this query was built on; build it again."
-                                    .formatted(read.number(), analysed.name())));
+                    .orElseThrow(() -> ViewBinding.changed(analysed.name(), read));
             return relation.copy(
                     bound,
                     relation.output(),

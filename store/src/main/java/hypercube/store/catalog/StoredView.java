@@ -46,11 +46,11 @@ record StoredView(String name, Map<String, String> properties, StructType schema
     /** The views that this thread is within. */
     private static final ThreadLocal<Deque<TableName>> OPEN = ThreadLocal.withInitial(ArrayDeque::new);
 
-    static StoredView of(TableName name, TableTraits traits) {
+    static StoredView of(TableName name, TableTraits traits, long version) {
         Map<String, String> properties =
                 Map.of("hypercube.view", traits.view(), "hypercube.shared", Boolean.toString(traits.shared()));
         try {
-            LogicalPlan plan = analyse(name, traits.view());
+            LogicalPlan plan = ViewBinding.marked(analyse(name, traits.view()), name, version);
             return new StoredView(name.toString(), properties, plan.schema(), () -> plan);
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
             String reason;
@@ -153,9 +153,27 @@ record StoredView(String name, Map<String, String> properties, StructType schema
 
                 @Override
                 public LogicalPlan apply(LogicalPlan relation) {
-                    return StandIn.of(relation, ((StoredView) ((DataSourceV2Relation) relation).table()).plan.get());
+                    var view = (StoredView) ((DataSourceV2Relation) relation).table();
+                    return StandIn.of(relation, inReadersNames(view.plan.get()));
                 }
             });
+        }
+
+        /** A DataFrame's temporary view has Spark look these tables up again, outside the stored view. */
+        private static LogicalPlan inReadersNames(LogicalPlan plan) {
+            if (plan instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable table) {
+                var catalog = (VersionCatalog) relation.catalog().get();
+                var name = catalog.identifierOf(
+                        TableName.parse(table.name()), relation.identifier().get());
+                return relation.copy(
+                        table,
+                        relation.output(),
+                        relation.catalog(),
+                        Option.apply(name),
+                        relation.options(),
+                        relation.timeTravelSpec());
+            }
+            return plan.mapChildren(Expansion::inReadersNames);
         }
     }
 }

@@ -32,8 +32,11 @@ record TransposeSource(UnresolvedTranspose request, VersionCatalog catalog, long
         return plan instanceof Transpose ? OptionConverters.toJava(plan.getTagValue(TAG)) : Optional.empty();
     }
 
-    /** Empty unless the operator is one of the store's tables, or a transpose of them. */
+    /** Empty unless the operator is one of the store's tables or views, or a transpose of them. */
     static Optional<VersionCatalog> catalogOf(LogicalPlan operator) {
+        if (ViewBinding.isView(operator)) {
+            return Optional.of(VersionCatalog.of(SparkSession.active()));
+        }
         return operator instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable
                 ? Optional.of((VersionCatalog) relation.catalog().get())
                 : of(operator).map(TransposeSource::catalog);

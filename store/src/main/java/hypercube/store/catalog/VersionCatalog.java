@@ -198,6 +198,13 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
                 .map(snapshot -> new SnapshotTable(store, name, snapshot));
     }
 
+    /** An identifier that means a table to this reader: the one that was written if it does, or else the full one. */
+    Identifier identifierOf(TableName table, Identifier written) {
+        return names(version()).resolve(written).equals(Optional.of(table))
+                ? written
+                : Identifier.of(table.owner().stream().toArray(String[]::new), table.table());
+    }
+
     /** A version that a query has named. It stays pinned as the query's own does. */
     LoadVersion versionAsOf(TimeTravelSpec travel) {
         if (travel instanceof AsOfVersion named) {
@@ -292,11 +299,12 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
 
     @Override
     public Table loadTable(Identifier identifier) throws NoSuchTableException {
-        SnapshotTable table = load(identifier, version());
+        Optional<LoadVersion> version = version();
+        SnapshotTable table = load(identifier, version);
         TableName name = TableName.parse(table.name());
         TableTraits traits = traitsOf(table.snapshot());
         if (traits.view() != null) {
-            return StoredView.of(name, traits);
+            return StoredView.of(name, traits, version.orElseThrow().number());
         }
         return draft().filter(draft -> draft.name().equals(name))
                 .<Table>map(draft -> new DraftTable(draft, table.schema(), Optional.of(table)))
