@@ -157,6 +157,17 @@ public final class Store {
         return onDisk(() -> backup.restoreInto(publisher.get(), version));
     }
 
+    /** Restores all of a local store that nobody uses any more, with its pins and its results. It may be repeated. */
+    public Inventory takeOver(String unused) {
+        return onDisk(() -> {
+            var local = new Configuration();
+            Inventory copied = restore(Backup.ofUnusedStore(unused, local), Optional.empty());
+            pins.adopt(StoreDisk.at(unused, local));
+            ResultsImporter.copy(java.nio.file.Path.of(unused), publisher.get());
+            return copied;
+        });
+    }
+
     /** The version that a load with this key has published, even if it has expired since. */
     public Optional<LoadVersion> withKey(String key) {
         LoadSpec.requireValidKey(key);

@@ -3,10 +3,12 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.LoadSpec.Mode.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.core.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +85,44 @@ class BackupTest {
     }
 
     @Test
+    void norDoesAWholeRestoreOverThatOfOneVersion() {
+        Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
+        it.store().backUp(Optional.empty(), copy);
+        for (long version = 1; version <= 2; version++) {
+            Fixture part = Fixture.at(folder.resolve("only" + version).toString(), folder);
+            part.store().restore(copy, Optional.of(version));
+            assertFails(
+                    ErrorCode.OUTPUT_EXISTS,
+                    "only into an empty one",
+                    () -> part.store().restore(copy, Optional.empty()));
+            assertEquals(List.of(version), part.numbers());
+            assertEquals(version, part.rows("FROM t").size());
+        }
+    }
+
+    @Test
+    void aRestoredVersionMayBeGivenUpAndItsNumberUsedAgain() throws IOException {
+        Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
+        it.store().backUp(Optional.empty(), copy);
+        Fixture restored = Fixture.at(folder.resolve("restored").toString(), folder);
+        restored.store().restore(copy, Optional.empty());
+        Path versions = folder.resolve("restored/versions");
+        Path checksums = versions.resolve(".2.crc");
+        byte[] ofTheLostOne = Files.readAllBytes(checksums);
+        Files.delete(versions.resolve("2"));
+        Files.delete(versions.resolve("2.published"));
+        load(new Store(restored.disk(), Duration.ofMinutes(5)), 3);
+        assertEquals(List.of("[1]", "[3]"), restored.rows("FROM t"));
+        assertFalse(Files.exists(checksums));
+
+        // As an earlier build has left the store.
+        Files.write(checksums, ofTheLostOne);
+        assertEquals(
+                Optional.of("day3"),
+                new Store(restored.disk(), Duration.ofMinutes(5)).version(2).key());
+    }
+
+    @Test
     void aStoreThatHasLostADataFileIsNotBackedUp() throws IOException {
         deleteDataFiles();
         Backup copy = Backup.at(folder.resolve("copy").toString(), it.disk().hadoop());
@@ -97,6 +137,25 @@ class BackupTest {
         assertEquals(
                 List.of(),
                 it.store().expire(new RetentionPolicy(1, Duration.ZERO)).expired());
+    }
+
+    @Test
+    void aStoreThatIsTakenOverKeepsItsPinsAndResults() throws IOException {
+        load(it.store(), 3);
+        it.store().keep(1, "audit", Duration.ofHours(1));
+        it.store().keep(2, "lapsed", Duration.ZERO);
+        Files.writeString(
+                Files.createDirectories(folder.resolve("store/results/ada/kept"))
+                        .resolve("part.csv"),
+                "7");
+        Store heir = Fixture.at(folder.resolve("heir").toString(), folder).store();
+        heir.takeOver(store.toString());
+        heir.takeOver(store.toString());
+        var onlyTheLatest = new RetentionPolicy(1, Duration.ZERO);
+        assertEquals(List.of(2L), heir.expire(onlyTheLatest).expired());
+        heir.release("audit");
+        assertEquals(List.of(1L), heir.expire(onlyTheLatest).expired());
+        assertEquals("7", Files.readString(folder.resolve("heir/results/ada/kept/part.csv")));
     }
 
     @Test

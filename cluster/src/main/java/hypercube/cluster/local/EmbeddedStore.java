@@ -3,7 +3,6 @@ package hypercube.cluster.local;
 import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.store.Backup;
 import hypercube.store.Inventory;
 import hypercube.store.Store;
 import hypercube.store.disk.FolderSync;
@@ -11,7 +10,6 @@ import hypercube.store.version.VersionHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
@@ -61,9 +59,9 @@ record EmbeddedStore(Path home) {
         }
     }
 
-    private Inventory restore(Store cluster) throws IOException {
+    private Inventory restore(Store cluster) {
         try {
-            return cluster.restore(Backup.ofUnusedStore(moving().toString(), new Configuration()), Optional.empty());
+            return cluster.takeOver(moving().toString());
         } catch (CodedException failure) {
             throw new CodedException(
                     failure.code(),

@@ -135,6 +135,9 @@ final class LocalDisk implements StoreDisk {
     /** A hard link fails if its name exists, which rename(2) does not. */
     @Override
     public boolean renameIfAbsent(String from, String to) throws IOException {
+        if (!exists(to)) {
+            Files.deleteIfExists(ChecksumFile.beside(root.resolve(to))); // Those of a lost file of this name.
+        }
         try {
             Files.createLink(root.resolve(to), root.resolve(from));
         } catch (FileAlreadyExistsException taken) {

@@ -114,6 +114,22 @@ public final class Leases {
         }
     }
 
+    /** Grants another store's claims on the subjects with a prefix, each for the time that it has left by this clock. */
+    void adopt(StoreDisk other, String prefix) throws IOException {
+        disk.makeFolder(FOLDER);
+        for (StoreDisk.Entry entry : other.list(FOLDER)) {
+            Matcher name = NAME.matcher(entry.name());
+            if (name.matches() && name.group(1).startsWith(prefix)) {
+                Instant end = entry.modified().plusSeconds(Long.parseLong(name.group(2)));
+                Duration left = Duration.between(Instant.now(), end);
+                if (!left.isNegative()) {
+                    grant(name.group(1), left, name.group(3));
+                }
+            }
+        }
+        disk.sync(FOLDER);
+    }
+
     /** Whether there is a claim on the subject. Costs one listing if there is none. */
     boolean claimed(String subject) throws IOException {
         return disk.list(FOLDER).stream().anyMatch(entry -> entry.name().startsWith(subject + "."))

@@ -2,9 +2,11 @@ package hypercube.store.version;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.StoreDisk;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,9 +214,20 @@ public final class VersionHistory {
         return bytes;
     }
 
+    /** A manifest's own checksum outranks a checksum file, which may be that of a lost manifest of the same number. */
+    private byte[] readDespiteChecksumFile(String manifest) throws IOException {
+        try {
+            return disk.read(manifest);
+        } catch (ChecksumException mismatch) {
+            try (InputStream in = DiskChecksums.of(disk).open(manifest)) {
+                return in.readAllBytes();
+            }
+        }
+    }
+
     private byte[] read(long number) throws IOException {
         try {
-            return disk.read(manifestOf(number));
+            return readDespiteChecksumFile(manifestOf(number));
         } catch (ChecksumException damage) {
             throw corrupt(number, "damaged");
         } catch (FileNotFoundException unopened) {

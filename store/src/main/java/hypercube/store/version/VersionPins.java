@@ -2,6 +2,7 @@ package hypercube.store.version;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -78,6 +79,11 @@ public final class VersionPins {
         try (VersionPin checked = pin(number)) {
             leases.grant(READING + checked.version().number(), length, holder);
         }
+    }
+
+    /** Takes on the pins of a store on this machine that has the same versions. */
+    public void adopt(StoreDisk other) throws IOException {
+        leases.adopt(other, READING);
     }
 
     public void release(String holder) throws IOException {
