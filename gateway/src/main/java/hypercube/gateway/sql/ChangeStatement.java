@@ -7,12 +7,15 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.TableDraft;
 import hypercube.store.catalog.VersionCatalog;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
+import org.apache.spark.sql.catalyst.plans.logical.ColumnDefinition;
+import org.apache.spark.sql.catalyst.plans.logical.CreateTable;
 import org.apache.spark.sql.catalyst.plans.logical.CreateView;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
@@ -20,11 +23,13 @@ import org.apache.spark.sql.catalyst.plans.logical.DropView;
 import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceTable;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.UnresolvedWith;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
@@ -61,11 +66,29 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
             }
             draft.drop();
         } else {
+            declaredColumns().forEach(ChangeStatement::requireNoLength);
             SparkInternals.carryOut(session, plan);
         }
     }
 
+    private List<ColumnDefinition> declaredColumns() {
+        if (plan instanceof CreateTable create) {
+            return asJava(create.columns());
+        }
+        return plan instanceof ReplaceTable replace ? asJava(replace.columns()) : List.of();
+    }
+
+    private static void requireNoLength(ColumnDefinition column) {
+        if (CharVarcharUtils.hasCharVarchar(column.dataType())) {
+            throw mistake("The column %s is %s, but a table neither limits nor pads its text. Write STRING."
+                    .formatted(column.name(), column.dataType().sql()));
+        }
+    }
+
     private static String queryOf(CreateView view) {
+        if (view.collation().exists(name -> !name.equalsIgnoreCase("UTF8_BINARY"))) {
+            throw mistake("A view has no DEFAULT COLLATION. Write COLLATE in its query.");
+        }
         String query = view.originalText().get();
         String columns = asJava(view.userSpecifiedColumns()).stream()
                 .map(column -> QuotingUtils.quoteIdentifier(column._1()))

@@ -40,7 +40,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
 
     @Override
     public BoundProcedure bind(StructType inputType) {
-        return new Bound(this);
+        return new Bound(this, WholeArguments.of(this, inputType));
     }
 
     ProcedureResult answer(InternalRow arguments, NightGrant grant) {
@@ -64,7 +64,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
         }
     }
 
-    private record Bound(Procedure procedure) implements BoundProcedure {
+    private record Bound(Procedure procedure, WholeArguments whole) implements BoundProcedure {
         @Override
         public String name() {
             return procedure.name;
@@ -77,7 +77,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
 
         @Override
         public ProcedureParameter[] parameters() {
-            return procedure.parameters.toArray(ProcedureParameter[]::new);
+            return whole.parameters();
         }
 
         @Override
@@ -87,7 +87,8 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
 
         @Override
         public Iterator<Scan> call(InternalRow arguments) {
-            return List.<Scan>of(procedure.answer(arguments, NightGrant.NONE)).iterator();
+            return List.<Scan>of(procedure.answer(whole.converted(arguments), NightGrant.NONE))
+                    .iterator();
         }
     }
 }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements that publish a version, as an operator sends them. */
 @Tag("slow")
@@ -156,6 +158,77 @@ class ChangesTest {
     }
 
     @Test
+    void aConditionMayUseAComputedOperandTwice() {
+        assertEquals(
+                "[%d,false,t,12,10,1,1]".formatted(first + 3), rows("DELETE FROM t WHERE id * 2 BETWEEN 8 AND 10"));
+        rows("UPDATE t SET note = 'new' WHERE nullif(nullif(id + 1, 1), 2) IS NULL");
+        rows("MERGE INTO t USING (SELECT 22 AS n) s ON t.id * 2 BETWEEN n AND n + 1 WHEN MATCHED THEN DELETE");
+        assertEquals("[new,1] [old,45]", rows("SELECT note, sum(id) FROM t GROUP BY note"));
+    }
+
+    /** Each statement marks or deletes the rows 4 to 7. The dollar stands for the version that added them. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE _version = $",
+                "DELETE FROM t WHERE _version * 100 + id BETWEEN $04 AND $07",
+                "DELETE FROM t WHERE _version IN (SELECT max(_version) - 1 FROM t)",
+                "UPDATE t SET note = 'new' WHERE _version = $",
+                "UPDATE t SET note = 'new' WHERE _version = $L",
+                "UPDATE t SET note = 'new' WHERE _file = 1L",
+                "UPDATE t AS a SET note = if(a._version = $, 'new', note)",
+                "UPDATE t SET note = 'new' WHERE _version = (SELECT max(_version) - 1 FROM t)",
+                "WITH s AS (SELECT $ AS v) UPDATE t SET note = 'new' WHERE EXISTS (SELECT 1 FROM s WHERE v = t._version)",
+                "MERGE INTO t USING (SELECT $ AS v) s ON t._version = v WHEN MATCHED THEN UPDATE SET note = t._version",
+                "MERGE INTO t USING (FROM range(13)) s ON t.id = s.id WHEN MATCHED AND t._version = $ THEN DELETE"
+                        + " WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)",
+                "MERGE INTO t USING t s ON t.id = s.id AND s._version = $ WHEN MATCHED THEN UPDATE SET note = 'new'",
+                "MERGE INTO t USING t s ON t.id = s.id AND t._version = s._version AND s.day = 1 WHEN MATCHED THEN DELETE",
+                "MERGE INTO t USING t s ON t.id = s.id WHEN MATCHED AND s._version = $L THEN UPDATE SET note = 'new'",
+                "MERGE INTO t USING (SELECT 0 AS id) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE AND _version = $ THEN DELETE"
+            })
+    void aStatementMayReadTheHiddenColumns(String statement) {
+        rows(statement.replace("$", Long.toString(first + 1)));
+        assertEquals(
+                "[0,0,6] [2,2,38]",
+                rows("SELECT _version - %d, day, sum(id) FROM t WHERE note = 'old' GROUP BY 1, 2".formatted(first)));
+        assertEquals("", rows("SELECT * FROM t WHERE _version - day <> " + first));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET _version = 1L",
+                "UPDATE t SET note = 'new', _version = 1 WHERE id = 1",
+                "MERGE INTO t USING (SELECT 1 AS id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET t._VERSION = 1",
+                "MERGE INTO t USING (SELECT 99 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, _version) VALUES (99, 1)"
+            })
+    void butItCannotSetThem(String statement) {
+        assertRefused(ErrorCode.BAD_SQL, "_version cannot be set", statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CREATE OR REPLACE TABLE t (s VARCHAR(3))", "CREATE TABLE sized (s ARRAY<STRUCT<c: CHAR(3)>>)"})
+    void aLengthThatWouldNotBeKeptIsRefused(String statement) {
+        assertRefused(ErrorCode.BAD_SQL, "Write STRING", statement);
+        assertEquals("[12]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void aCollationIsKeptOrRefused() {
+        rows("CREATE OR REPLACE TABLE cased (s STRING COLLATE UTF8_LCASE)");
+        rows("INSERT INTO cased VALUES ('a')");
+        rows("CREATE OR REPLACE VIEW notes AS SELECT note COLLATE UTF8_LCASE AS note FROM t");
+        assertEquals("[12]", rows("SELECT count(*) FROM cased, notes WHERE s = 'A' AND note = 'OLD'"));
+        assertRefused(ErrorCode.BAD_SQL, "defaults", "CREATE TABLE folded (s STRING) DEFAULT COLLATION UTF8_LCASE");
+        assertRefused(
+                ErrorCode.BAD_SQL,
+                "Write COLLATE",
+                "CREATE VIEW folded DEFAULT COLLATION UTF8_LCASE AS SELECT 'a' = 'A' AS same");
+    }
+
+    @Test
     void aKeyAndAConditionHoldAsForALoad() {
         String call = "CALL change('UPDATE t SET id = id + 100', key => 'once', if_version => %d)".formatted(first + 2);
         assertEquals("[%d,false,t,12,12,3,3]".formatted(first + 3), rows(call).replaceFirst("\\d+]", "3]"));
@@ -173,6 +246,15 @@ class ChangesTest {
         assertEquals("[0,4] [1,4]", rowsByVersion());
         rows("CALL rollback(%d, 't')".formatted(first + 2));
         assertEquals("[0,4] [1,4] [2,4]", rowsByVersion());
+    }
+
+    @Test
+    void aFractionIsNotCutDownToAWholeNumber() {
+        assertRefused(ErrorCode.BAD_OPTION, "not 0.5", "CALL expire(keep => 1, older_than_hours => 0.5)");
+        assertRefused(ErrorCode.BAD_OPTION, "not 1.9", "CALL expire(1.9D)");
+        assertRefused(ErrorCode.BAD_OPTION, "whole number", "CALL rollback(%d.7)".formatted(first));
+        rows("CALL rollback(%d.0, 't', IF_VERSION => %dD)".formatted(first, first + 2));
+        assertEquals("[0,4]", rowsByVersion());
     }
 
     @Test
