@@ -95,7 +95,7 @@ public final class ShellInterpreter {
 
     /** Only the gateway can tell for sure, since the statement may be about a temporary view. */
     public static boolean mayChangeTables(String sql) {
-        return CHANGES.contains(StatementSplitter.verbOf(sql));
+        return CHANGES.contains(StatementSplitter.mainVerbOf(sql));
     }
 
     static boolean isCommand(String text) {

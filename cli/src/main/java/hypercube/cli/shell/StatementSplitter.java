@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.apache.commons.lang3.StringUtils;
@@ -22,6 +24,10 @@ import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 record StatementSplitter(List<String> whole, String rest) {
     private static final List<String> QUOTES = List.of("'", "\"", "`");
     private static final int QUOTED_CHARACTERS = 80;
+
+    /** In an outline, a WITH clause ends at the first closing parenthesis that no more of the clause follows. */
+    private static final Pattern LATE_CHANGE =
+            Pattern.compile("with (?>.*?\\) (?![,(]|as |max ))(delete|update|merge) |.*? (insert) (?:into|overwrite) ");
 
     static StatementSplitter in(String text) {
         int[] characters = text.codePoints().toArray();
@@ -72,6 +78,32 @@ record StatementSplitter(List<String> whole, String rest) {
         return first.filter(token -> token.getType() != Token.EOF)
                 .map(token -> token.getText().split("\\W", 2)[0].toLowerCase(Locale.ROOT))
                 .orElse("");
+    }
+
+    /** As {@link #verbOf}, but a change that follows a WITH or a FROM clause gives its own verb. */
+    static String mainVerbOf(String statement) {
+        String verb = verbOf(statement);
+        if (!verb.equals("with") && !verb.equals("from")) {
+            return verb;
+        }
+        Matcher change = LATE_CHANGE.matcher(outline(statement));
+        return change.lookingAt() ? StringUtils.firstNonEmpty(change.group(1), change.group(2)) : verb;
+    }
+
+    /** The tokens outside parentheses, in lower case and each with a space after it. A quoted one becomes a "?". */
+    private static String outline(String statement) {
+        var outline = new StringBuilder();
+        int depth = 0;
+        for (Token token : SqlLexer.of(statement).getAllTokens()) {
+            depth -= token.getType() == SqlBaseLexer.RIGHT_PAREN ? 1 : 0;
+            if (depth == 0 && isCode(token)) {
+                String text = token.getText();
+                outline.append(QUOTES.stream().anyMatch(text::endsWith) ? "?" : text)
+                        .append(' ');
+            }
+            depth += token.getType() == SqlBaseLexer.LEFT_PAREN ? 1 : 0;
+        }
+        return outline.toString().toLowerCase(Locale.ROOT);
     }
 
     private static boolean isCode(Token token) {

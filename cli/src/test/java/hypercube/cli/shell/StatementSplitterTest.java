@@ -1,6 +1,8 @@
 package hypercube.cli.shell;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,32 @@ class StatementSplitterTest {
         assertEquals(
                 List.of("-- One.\rSELECT 1"),
                 StatementSplitter.in("-- One.\rSELECT 1;").whole());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH a AS (SELECT (1)) INSERT INTO t FROM a",
+                "with a(x) as (select ')'), b as (from a) /* now */ delete from t where k in (from b)",
+                "WITH a (SELECT 1) UPDATE t SET k = ${k}",
+                "WITH a AS (SELECT 1 AS k) MERGE INTO t USING a ON t.k = a.k WHEN MATCHED THEN DELETE",
+                "WITH a AS (SELECT 1) FROM a INSERT INTO t SELECT *",
+                "FROM u INSERT OVERWRITE t SELECT *"
+            })
+    void aChangeMayBeginLikeAQuery(String statement) {
+        assertTrue(ShellInterpreter.mayChangeTables(statement));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH delete AS (SELECT 1), update(x) AS (SELECT 2) SELECT max(x) delete FROM update",
+                "WITH a AS (SELECT 1) (SELECT 1) UNION SELECT (2) merge",
+                "FROM (SELECT 1) insert SELECT 'INSERT INTO'",
+                "WITH a AS ("
+            })
+    void aQueryMayUseTheWordsOfAChange(String query) {
+        assertFalse(ShellInterpreter.mayChangeTables(query));
     }
 
     @Test
