@@ -12,4 +12,4 @@
 
 **Found beside them.** An incremental read of Iceberg failed in a night, since a pin is time travel, and one lost pin stopped the whole night. Both are mended.
 
-**Still open.** A read between two snapshots is not pinned. Its rows cannot change, but a night that was resumed after a column had been dropped and added read the new column.
+A read between two snapshots was left without a pin, and [has one now](bug-incremental-read-not-pinned.md).

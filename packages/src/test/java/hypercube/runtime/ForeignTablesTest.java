@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.Row;
@@ -182,19 +183,28 @@ class ForeignTablesTest {
         assertEquals(List.of("[1,0]"), rows(night, "SELECT a, _pos FROM ice.db.young VERSION AS OF 'one'"));
     }
 
-    @Test
-    void theRowsBetweenTwoSnapshotsNeedNoPin() {
-        site.sql("CREATE TABLE ice.db.steps USING iceberg AS SELECT 1 AS a");
-        site.sql("INSERT INTO ice.db.steps VALUES (2)");
-        Row step = site.sql("SELECT parent_id, snapshot_id FROM ice.db.steps.snapshots WHERE parent_id IS NOT NULL")
+    @ParameterizedTest
+    @CsvSource({"ice.db.steps, true", "ice.db.open_steps, false"})
+    void anIncrementalReadKeepsItsRowsAndColumns(String table, boolean hasEnd) {
+        site.sql("CREATE TABLE %s USING iceberg AS SELECT 1 AS a, 'x' AS b".formatted(table));
+        site.sql("INSERT INTO %s VALUES (2, 'y')".formatted(table));
+        Row step = site.sql(
+                        "SELECT parent_id, snapshot_id FROM %s.snapshots WHERE parent_id IS NOT NULL".formatted(table))
                 .head();
-        SparkSession night = batch(List.of());
-        night.read()
-                .option("start-snapshot-id", step.getLong(0))
-                .option("end-snapshot-id", step.getLong(1))
-                .table("ice.db.steps")
-                .createOrReplaceTempView("added");
-        assertEquals(List.of("[2]"), rows(night, "SELECT a FROM added"));
+        Supplier<List<String>> added = () -> {
+            SparkSession night = batch(List.of());
+            var reader = night.read().option("start-snapshot-id", step.getLong(0));
+            (hasEnd ? reader.option("end-snapshot-id", step.getLong(1)) : reader)
+                    .table(table)
+                    .createOrReplaceTempView("added");
+            assertEquals(List.of("[1]", "[2]"), rows(night, "SELECT a FROM " + table));
+            return rows(night, "SELECT a, b FROM added");
+        };
+        assertEquals(List.of("[2,y]"), added.get());
+        site.sql("ALTER TABLE %s DROP COLUMN b".formatted(table));
+        site.sql("ALTER TABLE %s ADD COLUMN b STRING".formatted(table));
+        site.sql("INSERT INTO %s VALUES (3, 'z')".formatted(table));
+        assertEquals(List.of("[2,y]"), added.get());
     }
 
     @Test

@@ -14,17 +14,22 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
  * A table of Apache Iceberg. Its state is a snapshot. Renaming or adding a column makes no snapshot, and a new table has
- * none, so the state of such a table is its metadata file, which a busy table keeps for less long.
+ * none, so the state of such a table is its metadata file, which a busy table keeps for less long. So is that of an
+ * incremental read, which Iceberg refuses to make as of a snapshot.
  */
 private final class IcebergTable private (relation: DataSourceV2Relation) extends ForeignTable {
   private val loaded = Reflected(relation.table)
   private val table = loaded("table")
 
+  /** Empty unless the read is incremental. */
+  private val increment: Seq[String] =
+    Seq("start-snapshot-id", "end-snapshot-id").flatMap(end => Option(relation.options.get(end)).map(id => s"$end $id"))
+
   override lazy val name: String = {
     val spelled = (relation.catalog.map(_.name) ++ relation.identifier.map(_.toString)).mkString(".")
     val folded = Some(spelled.toLowerCase(Locale.ROOT)).filter(_ == spelled || goesByLowerCaseToo).getOrElse(spelled)
     val branch = loaded("branch").toOption.map(_.toString).filter(_ != "main")
-    (Seq("Iceberg table", folded) ++ branch ++ relation.timeTravelSpec.map(_.toString)).mkString(" ")
+    (Seq("Iceberg table", folded) ++ branch ++ relation.timeTravelSpec.map(_.toString) ++ increment).mkString(" ")
   }
 
   override def reading: String = relation.options.asScala.toSeq.sorted.mkString
@@ -36,7 +41,7 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
     def isAlteredSince(id: Reflected) = table("snapshot", id.value)("schemaId") != table("schema")("schemaId")
     state.put("table", relation.table.id)
     snapshot.foreach(id => state.put("snapshot", id.as[java.lang.Long]))
-    if (snapshot.forall(id => isHead && isAlteredSince(id)))
+    if (increment.nonEmpty || snapshot.forall(id => isHead && isAlteredSince(id)))
       state.put("metadata", latestMetadataFile)
   }
 
@@ -84,10 +89,7 @@ private object IcebergTable {
   private val SparkTable = "org.apache.iceberg.spark.source.SparkTable"
 
   def of(plan: LogicalPlan): Option[ForeignTable] = PartialFunction.condOpt(plan) {
-    // The rows between two given snapshots cannot change, and Iceberg refuses to read them as of a third.
-    case relation: DataSourceV2Relation
-        if relation.identifier.nonEmpty && !relation.options.containsKey("end-snapshot-id") && holdsRows(
-          Reflected(relation.table)) =>
+    case relation: DataSourceV2Relation if relation.identifier.nonEmpty && holdsRows(Reflected(relation.table)) =>
       new IcebergTable(relation)
   }
 
