@@ -141,16 +141,20 @@ class BackupTest {
 
     @Test
     void aStoreThatIsTakenOverKeepsItsPinsAndResults() throws IOException {
-        load(it.store(), 3);
-        it.store().keep(1, "audit", Duration.ofHours(1));
-        it.store().keep(2, "lapsed", Duration.ZERO);
+        String unused = folder.resolve("spent").toString();
+        Store old = Fixture.at(unused, folder).store();
+        for (int day = 1; day <= 3; day++) {
+            load(old, day);
+        }
+        old.keep(1, "audit", Duration.ofHours(1));
+        old.keep(2, "lapsed", Duration.ZERO);
         Files.writeString(
-                Files.createDirectories(folder.resolve("store/results/ada/kept"))
+                Files.createDirectories(folder.resolve("spent/results/ada/kept"))
                         .resolve("part.csv"),
                 "7");
         Store heir = Fixture.at(folder.resolve("heir").toString(), folder).store();
-        heir.takeOver(store.toString());
-        heir.takeOver(store.toString());
+        heir.takeOver(unused);
+        heir.takeOver(unused);
         var onlyTheLatest = new RetentionPolicy(1, Duration.ZERO);
         assertEquals(List.of(2L), heir.expire(onlyTheLatest).expired());
         heir.release("audit");
