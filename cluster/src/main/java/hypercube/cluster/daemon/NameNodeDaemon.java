@@ -48,7 +48,15 @@ public final class NameNodeDaemon implements Daemon {
         this.folder = context.folders().of(DaemonRole.NAMENODE);
         this.images = new NameNodeImages(folder.resolve("current"));
         this.missing = new MissingCopies(context.spec().patience());
-        this.drained = new DrainedDataNodes(context);
+        this.drained = new DrainedDataNodes(context, this::servesBlocks);
+    }
+
+    private boolean servesBlocks(Machine machine) {
+        List<Machine> listed = latest.get().with(DaemonRole.DATANODE).stream()
+                .filter(other -> other.address().equals(machine.address()))
+                .toList();
+        return statusClient.health(DaemonRole.DATANODE, listed).values().stream()
+                .anyMatch(DaemonHealth::serves);
     }
 
     @Override

@@ -7,6 +7,7 @@ import hypercube.cluster.spec.Port;
 import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,11 @@ public final class NodeStatusClient {
     }
 
     public Map<Machine, DaemonHealth> health(DaemonRole role) {
-        return ask(spec.with(role), "GET", "health/" + role, DaemonHealth.class);
+        return health(role, spec.with(role));
+    }
+
+    public Map<Machine, DaemonHealth> health(DaemonRole role, List<Machine> machines) {
+        return ask(machines, "GET", "health/" + role, DaemonHealth.class);
     }
 
     public long count(DaemonRole role, Predicate<DaemonHealth> condition) {
@@ -57,6 +62,20 @@ public final class NodeStatusClient {
     public List<QuorumMember> members(DaemonRole role, List<Machine> machines) {
         return List.copyOf(
                 ask(machines, "GET", "member/" + role, QuorumMember.class).values());
+    }
+
+    /** Those of the coordinators whose journals are known to have forgotten nothing. */
+    public List<Machine> continuousJournals(List<Machine> coordinators) {
+        Map<Machine, Boolean> answers = ask(coordinators, "GET", "continuous", Boolean.class);
+        return answers.keySet().stream().filter(answers::get).toList();
+    }
+
+    /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
+    public List<String> acceptLoss() {
+        return ask(spec.with(DaemonRole.JOURNAL), "POST", "accept-loss", String[].class).values().stream()
+                .flatMap(Arrays::stream)
+                .distinct()
+                .toList();
     }
 
     /** The finished segments on a coordinator's disk. */
