@@ -7,10 +7,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.hdfs.server.blockmanagement.CorruptReplicasMap.Reason;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage.State;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>HDFS deletes a damaged copy only once it has been replaced, and never replaces it on the same DataNode. So with
  * three DataNodes it would stay for ever. This deletes it first, as HDFS does with a copy that was damaged while it was
  * written. A copy counts as good merely because nobody has reported it, and damaged copies may between them still have
- * every byte. So a last good copy is read in full before another is deleted.
+ * every byte. So a good copy is read in full before another is deleted.
  *
  * <p>The class is in HDFS's package because there is no public way to do so.
  */
@@ -41,8 +41,9 @@ public final class DamagedReplicaRemover implements ServicePlugin {
 
     /** A damaged copy that is in the way, and the copies that count as good. */
     private record Removal(DatanodeDescriptor damaged, List<DatanodeStorageInfo> good, ExtendedBlock block) {
-        LocatedBlock goodCopies() {
-            return BlockManager.newLocatedBlock(block, good.toArray(DatanodeStorageInfo[]::new), 0, false);
+        Stream<LocatedBlock> goodCopies() {
+            return good.stream()
+                    .map(copy -> BlockManager.newLocatedBlock(block, new DatanodeStorageInfo[] {copy}, 0, false));
         }
     }
 
@@ -70,7 +71,7 @@ public final class DamagedReplicaRemover implements ServicePlugin {
     /** The lock is given up while a copy is read, so the plan is carried out only if it is still the same. */
     private void makeRoom(Block reported) {
         locked(() -> plan(reported))
-                .filter(removal -> removal.good().size() > 1 || verifier.isIntact(removal.goodCopies()))
+                .filter(removal -> removal.goodCopies().anyMatch(verifier::isIntact))
                 .ifPresent(removal -> deleteIfStillPlanned(reported, removal));
     }
 
@@ -120,10 +121,9 @@ public final class DamagedReplicaRemover implements ServicePlugin {
     private void delete(Block reported, DatanodeDescriptor damaged) {
         var block = blocks.getStoredBlock(reported);
         LOG.warn("Deleting the damaged copy of {} on {}, so that a good one can take its place", block, damaged);
-        // A DataNode deletes a copy only under that copy's own generation stamp. One that it left half written has
-        // an older stamp than the block.
-        boolean outdated = Reason.GENSTAMP_MISMATCH.toString().equals(blocks.getCorruptReason(block, damaged));
-        blocks.addToInvalidates(new Block(outdated ? reported : block), damaged);
+        // HDFS remembers only the first damaged copy's generation stamp. SyncingDataset also deletes an older copy.
+        boolean isNewer = reported.getGenerationStamp() > block.getGenerationStamp();
+        blocks.addToInvalidates(new Block(isNewer ? reported : block), damaged);
         blocks.removeStoredBlock(block, damaged);
     }
 

@@ -5,6 +5,7 @@ import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,10 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +40,7 @@ class DamagedReplicaRemoverTest {
     Path folder;
 
     private final byte[] bytes = new byte[4096];
+    private boolean scansCopies = true;
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
@@ -78,7 +82,7 @@ class DamagedReplicaRemoverTest {
             for (int i = 0; i < 2; i++) {
                 Files.write(copy(i, block.getBlockName()), new byte[bytes.length]);
             }
-            reportTwoCopies(client, block);
+            reportCopies(client, block, 2);
             assertEquals(1, goodCopies(client));
 
             await("a second good copy", Duration.ofSeconds(10), () -> goodCopies(client) >= 2);
@@ -99,10 +103,73 @@ class DamagedReplicaRemoverTest {
                 damaged[i * (bytes.length - 1) / 2] ^= 1;
                 Files.write(copy(i, block.getBlockName()), damaged);
             }
-            reportTwoCopies(client, block);
+            reportCopies(client, block, 2);
 
             await("a report of the last copy", PATIENCE, () -> goodCopies(client) == 0);
             assertEquals(3, client.getLocatedBlocks("/file", 0).get(0).getLocations().length);
+        }
+    }
+
+    /** The reported copy alone has the last byte. */
+    @Test
+    void noCopyIsDeletedIfBothUnreportedOnesAreDamagedToo() throws Exception {
+        try (var client = client()) {
+            ExtendedBlock block = writeThreeCopies(client);
+            for (int i = 0; i < 3; i++) {
+                byte[] damaged = bytes.clone();
+                damaged[i == 0 ? 0 : bytes.length - 1] ^= 1;
+                Files.write(copy(i, block.getBlockName()), damaged);
+            }
+            reportCopies(client, block, 1);
+
+            await("a report of the others", PATIENCE, () -> goodCopies(client) == 0);
+            assertEquals(3, client.getLocatedBlocks("/file", 0).get(0).getLocations().length);
+        }
+    }
+
+    @Test
+    void twoOutdatedCopiesWithDifferentStampsAreReplaced() throws Exception {
+        ExtendedBlock block;
+        try (var client = client()) {
+            block = writeThreeCopies(client);
+        }
+        stop();
+        String name = block.getBlockName();
+        long stamp = block.getGenerationStamp();
+        for (int i = 0; i < 2; i++) {
+            Path copy = copy(i, name);
+            Files.move(
+                    copy.resolveSibling(name + "_" + stamp + ".meta"),
+                    copy.resolveSibling(name + "_" + (stamp - 1 - i) + ".meta"));
+            // A DataNode that stops in good order leaves a list of its copies for its next start.
+            Files.delete(copy(i, "replicas"));
+        }
+
+        startServers();
+        InProcessHdfs.awaitReports(namenode, 3, PATIENCE);
+        try (var client = client()) {
+            client.setSafeMode(SafeModeAction.SAFEMODE_LEAVE);
+            await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "whole-with-a-bad-copy", failsWith = "the damaged copy does not count")
+    void aRestartedNameNodeRemembersDamage() throws Exception {
+        try (var client = client()) {
+            ExtendedBlock block = writeThreeCopies(client);
+            // Safe mode holds the repair back until the restart.
+            client.setSafeMode(SafeModeAction.SAFEMODE_ENTER);
+            Files.write(copy(0, block.getBlockName()), new byte[bytes.length]);
+            reportCopies(client, block, 1);
+            assertEquals(2, goodCopies(client));
+        }
+        stop();
+
+        scansCopies = false;
+        start();
+        try (var client = client()) {
+            assertEquals(2, goodCopies(client), "the damaged copy does not count");
         }
     }
 
@@ -114,10 +181,10 @@ class DamagedReplicaRemoverTest {
         return client.getLocatedBlocks("/file", 0).get(0).getBlock();
     }
 
-    /** One report names both, so the plugin never sees only one of them. */
-    private void reportTwoCopies(DFSClient client, ExtendedBlock block) throws IOException {
+    /** One report names all, so the plugin never sees only some of them. */
+    private void reportCopies(DFSClient client, ExtendedBlock block, int count) throws IOException {
         var holders = datanodes.stream()
-                .limit(2)
+                .limit(count)
                 .map(datanode -> new DatanodeInfo.DatanodeInfoBuilder()
                         .setNodeID(datanode.getDatanodeId())
                         .build())
@@ -146,6 +213,8 @@ class DamagedReplicaRemoverTest {
         settings.set("dfs.datanode.ipc.address", ANY_PORT);
         settings.set("dfs.datanode.http.address", ANY_PORT);
         settings.set("dfs.datanode.hostname", "127.0.0.1");
+        settings.set("dfs.datanode.fsdataset.factory", SyncingDataset.Factory.class.getName());
+        settings.setInt("dfs.datanode.scan.period.hours", scansCopies ? 0 : -1);
         settings.set("dfs.blocksize", "1m");
         settings.set("dfs.heartbeat.interval", "1s");
         settings.set("dfs.namenode.redundancy.interval.seconds", "1s");
@@ -158,7 +227,7 @@ class DamagedReplicaRemoverTest {
         return settings;
     }
 
-    private void start() throws Exception {
+    private void startServers() throws IOException {
         namenode = new NameNode(settings());
         for (int i = 0; i < 3; i++) {
             var settings = settings();
@@ -170,6 +239,10 @@ class DamagedReplicaRemoverTest {
                     folder.resolve("datanode" + i).toUri().toString());
             datanodes.add(DataNode.createDataNode(null, settings));
         }
+    }
+
+    private void start() throws Exception {
+        startServers();
         var blocks = namenode.getNamesystem().getBlockManager();
         await("every DataNode's report", PATIENCE, () -> {
             var reported = blocks.getDatanodeManager().getDatanodes().stream()

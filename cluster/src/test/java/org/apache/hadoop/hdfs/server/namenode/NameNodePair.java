@@ -56,11 +56,15 @@ abstract class NameNodePair {
         NameNode.format(settings("first"));
         FileUtils.copyDirectory(
                 folder.resolve("first").toFile(), folder.resolve("second").toFile());
-        first = new ConfirmingNameNode(settings("first"));
-        second = new ConfirmingNameNode(settings("second"));
+        first = startNameNode(settings("first"));
+        second = startNameNode(settings("second"));
         first.transitionToActive();
         client = new DFSClient(URI.create("hdfs://pair"), settings("first"));
         client.mkdirs("/old", null, true);
+    }
+
+    NameNode startNameNode(Configuration settings) throws IOException {
+        return new ConfirmingNameNode(settings);
     }
 
     void deposeTheFirstAndMake(String path) throws IOException {

@@ -3,8 +3,10 @@ package org.apache.hadoop.hdfs.server.datanode.fsdataset.impl;
 import hypercube.cluster.daemon.FileSync;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.DataStorage;
@@ -49,6 +51,26 @@ public final class SyncingDataset extends FsDatasetImpl {
         var copy = super.updateReplicaUnderRecovery(block, newStamp, newBlockId, length);
         sync(block.getBlockPoolId(), newBlockId);
         return copy;
+    }
+
+    /**
+     * An order to delete a copy also covers one with an older generation stamp. HDFS would refuse it, although the
+     * NameNode does not remember the stamp of each outdated copy.
+     */
+    @Override
+    public void invalidate(String pool, Block[] named) throws IOException {
+        super.invalidate(
+                pool,
+                Arrays.stream(named).map(block -> orOlderCopy(pool, block)).toArray(Block[]::new));
+    }
+
+    private Block orOlderCopy(String pool, Block named) {
+        Block copy = volumeMap.get(pool, named.getBlockId());
+        if (copy == null) {
+            return named;
+        }
+        long stamp = Math.min(copy.getGenerationStamp(), named.getGenerationStamp());
+        return new Block(named.getBlockId(), named.getNumBytes(), stamp);
     }
 
     /** A finished copy lies in {@code finalized/subdirX/subdirY}, and the last two may be new. */
