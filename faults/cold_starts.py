@@ -14,7 +14,7 @@ from lab import processes
 from lab.system import Missed, observe
 
 COORDINATORS = 3
-# Longer than the 20 s after which two coordinators start without the third.
+# Longer than the 20 s after which two coordinators start ZooKeeper without the third. Their journals wait for it.
 LATE_SECONDS = 45
 KINDS = (
     "cold_start_after_old_disk",

@@ -136,8 +136,22 @@ class OldDisksAndSilence(OnACluster):
         for machine in ("m2", "m3", "m4"):
             self.cluster.run("start", machine)
         self.cluster.wait_until(lambda: "missing coordinators" in str(self.cluster.run("status")["problems"]))
+        # ZooKeeper elects a leader once it has given m1 up. The journals must go on waiting.
+        self.cluster.wait_until(lambda: self.cluster.processes(role="zookeeper", leader=True))
+        self.assertEqual([], self.cluster.processes(role="journal"))
         self.cluster.up()
         self.read()
+
+    def test_only_the_operator_gives_up_a_coordinator(self) -> None:
+        self.assertEqual("BAD_OPTION", self.cluster.run("accept-loss", check=False)["error"]["code"])
+        self.cluster.run("down")
+        self.cluster.replace_disk("m1")
+        for machine in ("m2", "m3", "m4"):
+            self.cluster.run("start", machine)
+        self.cluster.wait_until(lambda: str(self.cluster.run("status")["problems"]).count("accept-loss") == 2)
+        self.assertEqual(["m1"], self.cluster.run("accept-loss")["lost"])
+        self.read()
+        self.cluster.up()
 
 
 class FullRestarts(OnACluster):

@@ -29,7 +29,8 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Stop.class,
             ClusterCommand.Start.class,
             ClusterCommand.MakeKeys.class,
-            ClusterCommand.Format.class
+            ClusterCommand.Format.class,
+            ClusterCommand.AcceptLoss.class
         })
 final class ClusterCommand {
     private ClusterCommand() {}
@@ -141,6 +142,31 @@ final class ClusterCommand {
             var cluster = local(home);
             cluster.start(cluster.spec().machine(machine));
             console.receipt(Map.of("started", machine), machine + " is starting.");
+        }
+    }
+
+    @CommandLine.Command(
+            name = "accept-loss",
+            description = "Start without a lost coordinator, and give up any load that only it recorded.")
+    static final class AcceptLoss extends Subcommand {
+        @Option(names = "--config", paramLabel = "FILE", description = "A real cluster's file, instead of --home.")
+        Path config;
+
+        @Override
+        void run(Console console) throws Exception {
+            if (connect != null) {
+                throw ClusterUsageException.of("this command goes to a cluster's nodes; give --config, not --connect");
+            }
+            List<String> lost =
+                    new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config)).acceptLoss();
+            if (lost.isEmpty()) {
+                throw ClusterUsageException.of(
+                        "no majority of the coordinators is waiting for a missing one, and nothing was changed; see `hypercube cluster status`");
+            }
+            console.receipt(
+                    Map.of("lost", lost),
+                    "The cluster is starting without %s, which may return only with an empty disk."
+                            .formatted(String.join(" and ", lost)));
         }
     }
 

@@ -69,6 +69,14 @@ public final class ClusterAdmin {
     }
 
     /**
+     * Lets the cluster start without the coordinators that it waits for, and gives up any load that only they recorded.
+     * Returns their names. If there are none, nothing has changed.
+     */
+    public List<String> acceptLoss() {
+        return statusClient.acceptLoss();
+    }
+
+    /**
      * Waits until queries can run, and then a while longer for the cluster to be whole. Says what it waits for. It fails
      * as soon as a daemon that keeps dying dies again; earlier deaths may have had a cause that has been mended since.
      */

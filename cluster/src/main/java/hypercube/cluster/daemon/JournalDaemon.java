@@ -8,13 +8,18 @@ import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.QuorumMember;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A returning journal may have forgotten what it acknowledged, so it starts only when that can no longer matter: after
@@ -28,6 +33,8 @@ public final class JournalDaemon implements Daemon {
     private final HdfsEditLog log;
     private final QuorumView quorum;
     private final JournalDirectory disk;
+    private final MissingJournals missing;
+    private final JournalContinuity continuity = new JournalContinuity();
     private volatile boolean founding;
     private JournalRepair repair;
     private List<ReplicaPosition> othersLastTime = List.of();
@@ -36,7 +43,10 @@ public final class JournalDaemon implements Daemon {
         this.context = context;
         this.statusClient = statusClient;
         this.log = new HdfsEditLog(context, statusClient);
-        this.quorum = new QuorumView(context, DaemonRole.JOURNAL, statusClient);
+        this.quorum = new QuorumView(context, DaemonRole.JOURNAL, statusClient, Duration.ZERO);
+        this.missing = new MissingJournals(context.spec().with(DaemonRole.JOURNAL).stream()
+                .map(Machine::name)
+                .toList());
         this.disk = JournalDirectory.of(context);
     }
 
@@ -48,9 +58,12 @@ public final class JournalDaemon implements Daemon {
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException {
         othersLastTime = List.of();
+        boolean throughLeader = false;
         if (!founding) {
             var others = quorum.others();
-            if (!log.finishSegment()) {
+            throughLeader = log.finishSegment();
+            if (!throughLeader) {
+                requireEveryLoad(others);
                 quorum.admitWithoutLeader(replica(), others);
             } else if (replica().isEmpty()) {
                 disk.adopt(replicas(others).stream()
@@ -59,9 +72,40 @@ public final class JournalDaemon implements Daemon {
                         .identity());
             }
         }
+        missing.endWait();
+        continuity.starting(replica(), throughLeader);
         repair = new JournalRepair(disk);
         repair.setStaleAside();
         return new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
+    }
+
+    private void requireEveryLoad(List<QuorumMember> others) throws NotReadyException, IOException {
+        if (replica().isEmpty()) {
+            throw NotReadyException.emptyDisk();
+        }
+        List<Machine> present = Stream.concat(
+                        Stream.of(context.machine()),
+                        others.stream().map(other -> context.spec().machine(other.machine())))
+                .toList();
+        missing.requireNoneNeeded(names(present), names(statusClient.continuousJournals(present)));
+    }
+
+    private static Set<String> names(List<Machine> machines) {
+        return machines.stream().map(Machine::name).collect(Collectors.toSet());
+    }
+
+    /** Whether it is known to have forgotten nothing. Any thread may ask. */
+    public boolean isContinuous() throws IOException {
+        return continuity.holdsFor(replica());
+    }
+
+    /** The operator lets it start without the coordinators that it waits for. Returns their names. */
+    public List<String> acceptLoss() {
+        List<String> givenUp = missing.acceptLoss();
+        if (!givenUp.isEmpty()) {
+            System.err.printf("%s the operator gives up whatever only %s recorded%n", Instant.now(), givenUp);
+        }
+        return givenUp;
     }
 
     /** A journal that has missed one change gets no more until the next segment, so a lagging one asks for that. */
@@ -76,6 +120,7 @@ public final class JournalDaemon implements Daemon {
             return DaemonHealth.of(DaemonHealth.State.JOINING, "waiting to be formatted");
         }
         founding = false;
+        continuity.running(own.get());
         var earlier = othersLastTime;
         var others = quorum.others();
         othersLastTime = replicas(others);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * <p>A member cannot tell that its disk is old. If it formed a majority with one that merely lags, the two would agree
  * to forget what it and the third had acknowledged. So all compare their disks, and only one majority runs, which has
  * the most advanced; the others catch up from the leader that it elects. A member that stays away is waited for, from
- * when it was last heard, but not for ever.
+ * when it was last heard, but not for ever. Journals must also satisfy {@link MissingJournals}.
  */
 final class QuorumColdStart {
     /** Those that run already vote whatever they hold, so the places that are left must go to the most advanced. */

@@ -6,6 +6,7 @@ import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.QuorumMember;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,12 +17,11 @@ final class QuorumView {
     private final NodeStatusClient statusClient;
     private final QuorumColdStart coldStart;
 
-    QuorumView(NodeContext context, DaemonRole role, NodeStatusClient statusClient) {
+    QuorumView(NodeContext context, DaemonRole role, NodeStatusClient statusClient, Duration grace) {
         this.context = context;
         this.role = role;
         this.statusClient = statusClient;
-        this.coldStart = new QuorumColdStart(
-                context.spec().with(role).size(), context.spec().patience().multipliedBy(2));
+        this.coldStart = new QuorumColdStart(context.spec().with(role).size(), grace);
     }
 
     /** Those that answer. */

@@ -32,7 +32,11 @@ public final class ZooKeeperDaemon implements Daemon {
 
     public ZooKeeperDaemon(NodeContext context, NodeStatusClient statusClient) {
         this.context = context;
-        this.quorum = new QuorumView(context, DaemonRole.ZOOKEEPER, statusClient);
+        this.quorum = new QuorumView(
+                context,
+                DaemonRole.ZOOKEEPER,
+                statusClient,
+                context.spec().patience().multipliedBy(2));
         this.folder = context.folders().of(DaemonRole.ZOOKEEPER);
         this.journal = JournalDirectory.of(context);
     }

@@ -34,8 +34,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers {@link NodeStatusClient}. It tells how things are, and takes just two commands: to create a new cluster on
- * empty disks, and to acquit a query that was suspected of a crash.
+ * Answers {@link NodeStatusClient}. It tells how things are, and takes just three commands: to create a new cluster on
+ * empty disks, to start without a lost coordinator, and to acquit a query that was suspected of a crash.
  */
 final class NodeStatusServer {
     private final NodeContext context;
@@ -98,6 +98,8 @@ final class NodeStatusServer {
                         name -> master.enrolment(latest.get().machine(name)).orElse(null));
             } else if (supervisor.daemon() instanceof JournalDaemon journal) {
                 answer("GET", "segments", journal::segments);
+                answer("GET", "continuous", journal::isContinuous);
+                answer("POST", "accept-loss", journal::acceptLoss);
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {

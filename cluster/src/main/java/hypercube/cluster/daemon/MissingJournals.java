@@ -1,0 +1,52 @@
+package hypercube.cluster.daemon;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a journal from starting without a leader while a coordinator that is away may have the only record of a load.
+ *
+ * <p>An acknowledged change was on a majority of the disks. So those that are here have it if all are here, or if a
+ * majority is {@linkplain JournalContinuity known to have forgotten nothing}. Otherwise no length of waiting proves
+ * anything, and only the operator may go on.
+ */
+final class MissingJournals {
+    private final List<String> coordinators;
+    private List<String> awaited = List.of();
+    private List<String> givenUp = List.of();
+
+    MissingJournals(List<String> coordinators) {
+        this.coordinators = coordinators;
+    }
+
+    /**
+     * @param present the coordinators that have shown their disks, this one included
+     * @param continuous those that are known to have forgotten nothing
+     */
+    synchronized void requireNoneNeeded(Set<String> present, Set<String> continuous) throws NotReadyException {
+        List<String> missing =
+                coordinators.stream().filter(name -> !present.contains(name)).toList();
+        givenUp = givenUp.stream().filter(missing::contains).toList();
+        boolean haveEverything = present.stream().filter(continuous::contains).count() > coordinators.size() / 2;
+        boolean mayStart = haveEverything || givenUp.containsAll(missing);
+        boolean isMajority = present.size() > coordinators.size() / 2;
+        awaited = !haveEverything && isMajority ? missing : List.of();
+        NotReadyException.unless(isMajority, "it cannot start without the missing coordinators " + missing);
+        NotReadyException.unless(
+                mayStart,
+                "the missing coordinators " + missing + " may have the only record of the last loads. Start them,"
+                        + " or if their disks are lost for good, run `hypercube cluster accept-loss`");
+    }
+
+    /** Gives up the coordinators that are awaited at this moment, and returns them. */
+    synchronized List<String> acceptLoss() {
+        givenUp = awaited;
+        return givenUp;
+    }
+
+    /** The journal starts. The operator's consent does not extend to a later start. */
+    synchronized void endWait() {
+        awaited = List.of();
+        givenUp = List.of();
+    }
+}

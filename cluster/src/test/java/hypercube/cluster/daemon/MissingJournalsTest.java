@@ -1,0 +1,59 @@
+package hypercube.cluster.daemon;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MissingJournalsTest {
+    private static final Set<String> ALL = Set.of("a", "b", "c");
+    private static final Set<String> WITHOUT_C = Set.of("a", "b");
+
+    private final MissingJournals missing = new MissingJournals(List.of("a", "b", "c"));
+
+    private boolean starts(Set<String> present, String... continuous) {
+        try {
+            missing.requireNoneNeeded(present, Set.of(continuous));
+            return true;
+        } catch (NotReadyException waiting) {
+            return false;
+        }
+    }
+
+    @Test
+    void twoStartWithoutTheThirdOnlyIfNeitherCanHaveForgotten() {
+        assertFalse(starts(WITHOUT_C));
+        assertFalse(starts(WITHOUT_C, "b"));
+        assertFalse(starts(WITHOUT_C, "b", "c"));
+        assertTrue(starts(WITHOUT_C, "a", "b"));
+        assertTrue(starts(ALL));
+    }
+
+    @Test
+    void consentServesOneStart() {
+        assertFalse(starts(WITHOUT_C));
+        assertEquals(List.of("c"), missing.acceptLoss());
+        assertTrue(starts(WITHOUT_C));
+        missing.endWait();
+        assertEquals(List.of(), missing.acceptLoss());
+        assertFalse(starts(WITHOUT_C));
+    }
+
+    @Test
+    void consentCoversNeitherAnotherCoordinatorNorOneThatHasBeenBack() {
+        assertFalse(starts(WITHOUT_C));
+        missing.acceptLoss();
+        assertFalse(starts(Set.of("a", "c")));
+        assertFalse(starts(WITHOUT_C));
+    }
+
+    @Test
+    void aMajorityCannotBeGivenUp() {
+        assertFalse(starts(Set.of("a"), "a"));
+        assertEquals(List.of(), missing.acceptLoss());
+        assertFalse(starts(WITHOUT_C));
+    }
+}
