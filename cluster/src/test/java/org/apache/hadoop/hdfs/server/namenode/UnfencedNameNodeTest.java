@@ -23,6 +23,7 @@ class UnfencedNameNodeTest extends NameNodePair {
         deposeTheFirstAndMake("/old/new");
         Configuration settings = settings("second");
         settings.set("dfs.ha.namenodes.pair", "second,first");
+        settings.setBoolean("dfs.client.failover.random.order", false);
         StoreDisk disk = StoreDisk.at("hdfs://pair/", settings);
         disk.catchUp("old");
         assertEquals(1, disk.list("old").size());
