@@ -56,3 +56,8 @@ Spark ran 177 inner joins, all of which depend on a correlated subquery or a rec
 
 Once the rules had been [confined to queries with a block](meeting-spark.md#drawing-the-line), all 332 passed again, without the fixes for Spark.
 Each of the 13,794 queries that had no block got the same plan with the extension as without. Planning each query twice more took a sixth of the run.
+
+## With the fixes for Spark
+
+Both tests now install the fixes, as a gateway does. Five statements in the 65 files then depart from their golden results, and in each the golden result is wrong by SQL's rules:
+one IN that should be NULL, two correlated LIMITs that lost their sort, and two INs over an empty list under a legacy setting. `exceptions.txt` has the right rows.

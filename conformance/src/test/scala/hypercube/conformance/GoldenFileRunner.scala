@@ -2,7 +2,7 @@ package hypercube.conformance
 
 import java.nio.file.{Files, Path}
 
-import hypercube.spark.HypercubeExtension
+import hypercube.spark.fixes.SparkFixesExtension
 import org.apache.spark.sql.{classic, SQLQueryTestSuite, SparkSession, SparkSessionExtensions}
 
 /** One run of a file: with one kind of UDF if it uses UDFs, and with one of the combinations of settings that it lists. */
@@ -19,9 +19,9 @@ private final class GoldenFileRunner(folder: Path, withExtension: Boolean, count
   private var results = Seq.empty[StatementResult]
 
   override protected implicit lazy val spark: classic.SparkSession =
-    session(if (withExtension) new HypercubeExtension else _ => ())
+    session(if (withExtension) TestCluster.installJoinAndFixes else _ => ())
 
-  private lazy val stock = session(_ => ())
+  private lazy val stock = session(new SparkFixesExtension)
 
   private def session(extension: SparkSessionExtensions => Unit): classic.SparkSession = {
     // The harness masks a warehouse's path only as far as a folder that has the harness's name.
@@ -39,7 +39,7 @@ private final class GoldenFileRunner(folder: Path, withExtension: Boolean, count
     createTestTables(spark)
   }
 
-  /** The cases that only analyse a query are left out, since the extension has no part in analysis. */
+  /** The cases that only analyse a query are left out, since they hold the text of plans. */
   def variants: Seq[FileVariant] = for {
     testCase <- listTestCases if !testCase.isInstanceOf[AnalyzerTest] && !ignoreList.contains(testCase.name)
     settings <- getSparkConfigDimensions(commentsAndCode(testCase)._1)

@@ -20,7 +20,7 @@ private final class StockPlanCheck {
   private val compared = new AtomicInteger
   private val differences = new ConcurrentLinkedQueue[String]
 
-  /** @param stock a session without extensions, for this thread alone */
+  /** @param stock a session with the fixes for Spark and without the join, for this thread alone */
   def check(extended: SparkSession, stock: SparkSession, sql: String): Unit = for (query <- analysed(extended, sql)) {
     stock.sessionState.conf.clear()
     for ((name, value) <- extended.sessionState.conf.getAllConfs) stock.sessionState.conf.setConfString(name, value)

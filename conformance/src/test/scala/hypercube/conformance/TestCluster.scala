@@ -7,7 +7,10 @@ import java.util.stream.Stream
 import scala.jdk.StreamConverters._
 import scala.util.Try
 
+import hypercube.spark.HypercubeExtension
+import hypercube.spark.fixes.SparkFixesExtension
 import org.apache.spark.{SparkConf, SparkContext}
+import org.apache.spark.sql.SparkSessionExtensions
 import org.junit.jupiter.api.DynamicTest
 
 /** The JVM's Spark, and the threads that send it queries side by side. */
@@ -56,6 +59,10 @@ private object TestCluster {
 
   /** Where the build unpacks the files of Spark's test jar. */
   val SparkResources: Path = Path.of(sys.props("spark.test.home"), "sql/core/src/test/resources")
+
+  /** In the order in which a gateway installs them. */
+  def installJoinAndFixes(extensions: SparkSessionExtensions): Unit =
+    Seq(new HypercubeExtension, new SparkFixesExtension).foreach(_(extensions))
 
   def inThisProcess(settings: SparkConf): TestCluster = new TestCluster(s"local[$Cores]", settings)
 

@@ -6,7 +6,6 @@ import java.util.stream.Stream
 
 import scala.util.{Failure, Try, Using}
 
-import hypercube.spark.HypercubeExtension
 import org.apache.spark.SparkConf
 import org.apache.spark.sql.{Row, SparkSession, SparkSessionExtensions}
 import org.junit.jupiter.api._
@@ -43,7 +42,7 @@ class TpcQueriesTest {
 
   private def tests(benchmark: String, data: Path): Stream[DynamicTest] = {
     python.run("src/test/python/tpc_data.py", benchmark, scaleFactor, data.toString)
-    val (plain, extended) = (session(data, _ => ()), session(data, new HypercubeExtension))
+    val (plain, extended) = (session(data, _ => ()), session(data, TestCluster.installJoinAndFixes))
     val (counts, withRows) = (new JoinCounts, new AtomicInteger)
     val queries = TpcQuery.all(benchmark).filter(query => chosen.matches(query.name))
 
