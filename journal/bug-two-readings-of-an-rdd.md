@@ -23,5 +23,4 @@ After a loss, a query now also fails where the change happened to be harmless, a
 **Still open.** Spark answers after such a loss, and we fail, which is the known issue `changing-rdd-read-again`. Only a second copy would help, since the keys and cells that came from the
 lost reading cannot be taken back. Storing every RDD on two executors was tried and undone: the copies move before the rows have been counted, so the first estimate was 10^15.
 
-**Not covered.** The join itself calls a Java or Scala function in a key, a filter or a plain projection, after the check. If that function is declared deterministic it is believed, as Spark believes it.
-One that asks a database must be marked `asNondeterministic`.
+A Java or Scala function that the join called itself was [mended later](bug-changing-function-is-believed.md).

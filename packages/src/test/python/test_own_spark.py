@@ -228,6 +228,19 @@ def test_the_sites_own_statements_keep_their_parameters_and_variables(installed,
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
 
 
+def test_an_rdds_random_split_reads_sorted_partitions(installed: Path, tmp_path: Path) -> None:
+    script = """
+        import hypercube, pyspark.sql
+        settings = {"spark.ui.enabled": "false", "spark.hypercube.yieldBytes": "0", "spark.hypercube.workers": "12"}
+        builder = pyspark.sql.SparkSession.builder.master("local[2]").config(map=settings)
+        spark = hypercube.configure(builder).getOrCreate()
+        joined = spark.sql("SELECT a.id FROM range(3000) a JOIN range(3000) b ON 2999 - a.id = b.id")
+        partitions = joined.rdd.map(lambda row: row[0]).randomSplit([1], 7)[0].glom().collect()
+        assert sum(map(len, partitions)) == 3000 and all(part == sorted(part) for part in partitions)
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
+
+
 def test_the_command_runs_a_night_by_itself(installed, tmp_path):
     (tmp_path / "pay.csv").write_text("id,payer,payee\n1,1,2\n2,2,3\n3,3,1\n4,3,4\n")
     command(installed, "load", f"pay={tmp_path / 'pay.csv'}")

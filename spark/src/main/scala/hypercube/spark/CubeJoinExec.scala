@@ -2,7 +2,7 @@ package hypercube.spark
 
 import hypercube.spark.inplace.ShardPartitioning
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
-import hypercube.spark.rules.{BlockExec, EngineExec}
+import hypercube.spark.rules.{BlockExec, EngineExec, RowsOfRandomSplit}
 import hypercube.spark.vector.{BatchRows, BatchSourceExec, Batches}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -18,7 +18,7 @@ final case class CubeJoinExec(
     isSingleCell: Boolean)(@transient private val logical: CubeJoin)
     extends LeafExecNode
     with BlockExec {
-  @transient private lazy val joined = PreparedJoins.output(session, logical)
+  @transient private lazy val joined = RowsOfRandomSplit.sortedIfSplit(PreparedJoins.output(session, logical), output)
 
   override def outputPartitioning: Partitioning = if (isSingleCell) SinglePartition else super.outputPartitioning
 

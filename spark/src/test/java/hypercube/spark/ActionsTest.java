@@ -12,6 +12,7 @@ import hypercube.spark.fixes.SparkFixesExtension;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -131,6 +132,11 @@ class ActionsTest {
                                 .flatMap(part -> part.collectAsList().stream())
                                 .toList()),
                 action(
+                        "random splits of an RDD",
+                        rows -> Stream.of(rows.javaRDD().randomSplit(new double[] {1, 1}, 7))
+                                .flatMap(part -> part.collect().stream())
+                                .toList()),
+                action(
                         "by ranges",
                         rows -> rows.repartitionByRange(5, col("src")).collectAsList()),
                 action("a checkpoint", rows -> rows.localCheckpoint().collectAsList()),
@@ -176,6 +182,22 @@ class ActionsTest {
         Supplier<Long> count = () -> spark.sql(sql.formatted(value)).javaRDD().count();
         assertEquals(100, Outcome.withoutEngine(spark, count));
         assertEquals(100, count.get());
+    }
+
+    /** Two readings differ in their order only by chance, so this asks for the one order that every reading can have. */
+    @Test
+    void anRddsRandomSplitReadsSortedPartitions() {
+        var joined = spark.sql(
+                "SELECT hash(a.id), map(1, b.id) FROM range(3000) a JOIN range(3000) b ON a.id = 2999 - b.id");
+        var ids = joined.javaRDD().map(row -> row.<Integer, Long>getJavaMap(1).get(1));
+        var partitions = ids.randomSplit(new double[] {1}, 7)[0].glom().collect();
+        assertEquals(ROWS, partitions.stream().mapToInt(List::size).sum());
+        for (var partition : partitions) {
+            assertTrue(partition.stream()
+                    .sorted(Comparator.reverseOrder())
+                    .toList()
+                    .equals(partition));
+        }
     }
 
     @Test

@@ -357,6 +357,21 @@ class ArbitraryChoicesTest {
         withKeyFilters(() -> assertEquals(rows, spark.sql(sql).rdd().count()));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "range(100) l JOIN acc a ON a.id = look_up(l.id)",
+                "(SELECT look_up(id) AS partner FROM range(100)) l JOIN acc a ON a.id = l.partner",
+                "range(100) l JOIN range(100) m ON m.id = l.id JOIN acc a ON a.id = look_up(m.id)",
+                "(SELECT look_up(id) AS partner FROM range(100) JOIN range(100) USING (id)) l JOIN acc a ON a.id = l.partner"
+            })
+    void alsoWhereTheJoinCouldCallTheFunctionItself(String joins) {
+        UDF1<Long, Long> lookUp = id -> ThreadLocalRandom.current().nextLong(200_000);
+        spark.udf().register("look_up", lookUp, DataTypes.LongType);
+        withKeyFilters(() ->
+                assertEquals(100, spark.sql("SELECT a.id FROM " + joins).rdd().count()));
+    }
+
     @Test
     void andSoIsAnEncryptionThatDrawsItsOwnVector() throws IOException {
         var file = Files.writeString(folder.resolve("secret.csv"), "1\n2\n");

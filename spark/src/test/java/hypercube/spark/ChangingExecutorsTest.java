@@ -439,13 +439,7 @@ class ChangingExecutorsTest {
     /** Another attempt would fetch its split from the executor that has it, unseen. Here it would also succeed. */
     @Test
     void aPassIsNotTriedAgainAfterAnErrorInAKey() {
-        UDF1<Long, Long> failsOnce = id -> {
-            if (id == 0 && TaskContext.get() != null && TaskContext.get().attemptNumber() == 0) {
-                throw new IllegalStateException("This row has no key");
-            }
-            return id;
-        };
-        spark.udf().register("fails_once", failsOnce, DataTypes.LongType);
+        spark.sessionState().functionRegistry().createOrReplaceTempFunction("fails_once", FailingKey::call, "built-in");
         var outcome = Outcome.of(spark, """
             SELECT count(*) FROM range(100) a JOIN range(1, 100) k ON k.id = a.id
             JOIN range(100) c ON c.id = fails_once(a.id)""");

@@ -69,6 +69,9 @@ class EqualKeysTest {
             2;   SELECT count(*) FROM t WHERE 65 IN (SELECT count(*) FROM range(100) r WHERE r.id < ascii(holder))
             1;   SELECT count(o.id) FROM t LEFT JOIN range(1) o ON EXISTS (SELECT 1 FROM range(70, 71) r WHERE r.id < ascii(holder))
             9;   SELECT sum(n) FROM (SELECT (SELECT count(*) FROM t u WHERE u.holder = t.holder) AS n FROM t)
+            227; SELECT sum((SELECT count(*) FROM range(100) r WHERE r.id < ascii(m[1]))) FROM (SELECT map(1, holder) AS m FROM t)
+            10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(s.zero)))) FROM (SELECT struct(zero) AS s FROM t)
+            7;   SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[0])))) FROM (SELECT if(id < 2, array(zero), NULL) AS p FROM t)
             10;  SELECT sum(n) FROM (SELECT (SELECT count(*) FROM range(9) r WHERE r.id < length(string(zero))) AS n FROM t)
             """)
     void aSubqueryReadsTheSpellingOfItsOwnRow(String row, String query) {

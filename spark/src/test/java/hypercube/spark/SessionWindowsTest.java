@@ -70,6 +70,18 @@ class SessionWindowsTest {
     }
 
     @Test
+    void aFieldOfTheSessionOrADistinctCountGroupsByItToo() {
+        var spans = "WITH s AS (SELECT src, session_window(ts, '10 minutes') AS span FROM t) ";
+        for (var query : List.of(
+                "SELECT src, span.start FROM s GROUP BY src, span.start",
+                "SELECT src, span.start, span.end, max(src) FROM s GROUP BY ALL",
+                "SELECT src, count(DISTINCT span) FROM s GROUP BY src",
+                "SELECT count(DISTINCT src, span) FROM s")) {
+            assertEverywhere(rows(mended, "WITH s AS (%s) %s".formatted(BURSTS, query)), spans + query);
+        }
+    }
+
+    @Test
     void groupsSpansThatWereSelectedEarlier() {
         var spans = "WITH spans AS (SELECT src, session_window(ts, '10 minutes') AS span FROM t) ";
         assertEverywhere(rows(mended, BURSTS), spans + "SELECT src, span, count(*) FROM spans GROUP BY src, span");

@@ -79,7 +79,6 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
    */
   private def onlyWhere(isInput: Attribute, call: AggregateExpression, nulls: AttributeSet): Expression = {
     def guarded(value: Expression): Expression = value match {
-      case order: SortOrder => order.mapChildren(guarded)
       case column: Attribute if nulls.contains(column) => column
       case _ => if (value.foldable) value else If(isInput, value, Literal(null, value.dataType))
     }
@@ -98,9 +97,9 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
     Project(values, OneRowRelation())
   }
 
-  /** These need no FILTER. For one on a DISTINCT, Spark copies the rows once more, and fails on an ordered listagg. */
+  /** These need no FILTER. For one on a DISTINCT, Spark copies the rows once more. */
   private def skipsNulls(function: AggregateFunction): Boolean = function match {
-    case _: Count | _: Sum | _: Average | _: Min | _: Max | _: ListAgg | _: CollectList | _: CollectSet =>
+    case _: Count | _: Sum | _: Average | _: Min | _: Max | _: PlainListAgg | _: CollectList | _: CollectSet =>
       function.children.headOption.exists(!_.foldable)
     case _ => false
   }

@@ -1,13 +1,15 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.rules.RowBytes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.PLAN_EXPRESSION
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.types._
 
 /**
- * Hands a correlated subquery each collated or floating outer column as plain text, from which it gets the column back.
+ * Hands a correlated subquery each collated or floating outer column as plain text or bytes, from which it gets it back.
  *
  * Spark computes the subquery once for all outer values that are equal, although it may tell 'a' from 'A', or 0.0 from -0.0.
  */
@@ -19,7 +21,9 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
       def spelling(column: Attribute): Option[Alias] = {
         val isFloating = column.dataType == DoubleType || column.dataType == FloatType
         val plain = if (isFloating && zerosDiffer) StringType else uncollated(column.dataType)
-        Option.when(plain != column.dataType)(Alias(cast(column, plain), column.name)())
+        val needsBytes = !isFloating && SignedZeros.mayBeIn(column) && zerosDiffer || !isBinaryStable(plain)
+        if (needsBytes) Some(Alias(RowBytes(Seq(column)), column.name)())
+        else Option.when(plain != column.dataType)(Alias(cast(column, plain), column.name)())
       }
       plan.transformUpWithSubqueries {
         case node @ (_: Filter | _: Project | _: Aggregate | _: Join | _: LateralJoin) if node.resolved =>
@@ -50,7 +54,9 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
         })
         val rows = subquery.plan.transformAllExpressions {
           case OuterReference(column: Attribute) if spellings.contains(column) =>
-            cast(OuterReference(spellings(column).toAttribute), column.dataType)
+            val spelled = OuterReference(spellings(column).toAttribute)
+            if (spelled.dataType == BinaryType) ValueOfBytes(spelled, column.dataType, column.nullable)
+            else cast(spelled, column.dataType)
         }
         subquery.withNewOuterAttrs(outer).withNewPlan(rows)
       }

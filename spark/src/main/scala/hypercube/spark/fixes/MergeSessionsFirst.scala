@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.Max
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Max}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.hypercube.ExpressionInternals.{withNormalFloats, withSortedMaps}
@@ -19,7 +19,11 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
     else {
       val spans = new UnmergedSpans(plan)
       def merging(grouping: UnaryNode, keys: Seq[Expression]): LogicalPlan =
-        grouping.mapChildren(rows => spans.among(keys, rows).fold(rows)(withSessions(rows, _, keys)))
+        grouping.mapChildren(rows =>
+          (keys +: distinctValues(grouping).map(keys ++ _)).view
+            .flatMap(all => spans.among(all, rows).map(withSessions(rows, _, all)))
+            .headOption
+            .getOrElse(rows))
       RemoveMarks(plan.transformUpWithSubqueries {
         case aggregate: Aggregate => merging(aggregate, aggregate.groupingExpressions)
         case distinct: Distinct => merging(distinct, distinct.output)
@@ -44,6 +48,10 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
     private def unmarked(column: NamedExpression): Metadata =
       new MetadataBuilder().withMetadata(column.metadata).remove(SessionWindow.marker).build()
   }
+
+  private def distinctValues(grouping: LogicalPlan): Seq[Seq[Expression]] = grouping.expressions.flatMap(_.collect {
+    case call: AggregateExpression if call.isDistinct => call.aggregateFunction.children
+  })
 
   private def hasSessions(plan: LogicalPlan): Boolean = plan.collectFirstWithSubqueries {
     case node if node.expressions.exists(_.exists(isMarked)) => ()
@@ -87,7 +95,7 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
     private val definitions = query.collectWithSubqueries { case cte: CTERelationDef => cte.id -> cte.child }.toMap
 
     def among(keys: Seq[Expression], rows: LogicalPlan): Option[Attribute] =
-      keys.collectFirst { case key: Attribute if isMarked(key) && isSpan(key, rows) => key }
+      keys.map(_.references.toSeq).collectFirst { case Seq(key) if isMarked(key) && isSpan(key, rows) => key }
 
     private def isSpan(value: Expression, rows: LogicalPlan): Boolean = {
       val place = rows.output.indexWhere(_.semanticEquals(value))

@@ -1,5 +1,6 @@
 package hypercube.spark.limits
 
+import hypercube.spark.fixes.PlainListAgg
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -52,7 +53,7 @@ private[spark] object MeteredAggregate {
 
   /** The function itself, unless it keeps its group's values. */
   def around(function: AggregateFunction): AggregateFunction = function match {
-    case _: Collect[_] | _: TypedAggregateWithHashMapAsBuffer => MeteredAggregate(function)
+    case _: Collect[_] | _: PlainListAgg | _: TypedAggregateWithHashMapAsBuffer => MeteredAggregate(function)
     case _ => function
   }
 }

@@ -68,7 +68,7 @@ object FlattenedJoins extends PredicateHelper {
   def startAt(plan: LogicalPlan): Boolean = plan match {
     case join: Join => FallbackPolicy.ofJoin(join).isEmpty
     case Filter(condition, child) => condition.deterministic && startAt(child)
-    case project @ Project(columns, child) => columns.forall(isPlain) && startAt(child) && isCheapToInline(project)
+    case project @ Project(columns, child) => columns.forall(canBeInlined) && startAt(child) && isCheapToInline(project)
     case _ => false
   }
 
@@ -107,7 +107,7 @@ object FlattenedJoins extends PredicateHelper {
   }
 
   /**
-   * Has each side of an inner join compute those of its keys that a cell cannot, as with a subquery or a Python UDF.
+   * Has each side of an inner join compute those of its keys that a cell cannot, as with a subquery or a user's function.
    * Tested after the round, such an equality would leave the join a Cartesian product.
    */
   def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = withKeysComputedBelow(plan, startAt)
@@ -117,11 +117,11 @@ object FlattenedJoins extends PredicateHelper {
     withKeysComputedBelow(plan, !_.condition.forall(_.deterministic))
 
   private def withKeysComputedBelow(plan: LogicalPlan, appliesTo: Join => Boolean): LogicalPlan = plan.transformUp {
-    case join @ Join(left, right, _, Some(condition), _) if appliesTo(join) && !isPlain(condition) =>
+    case join @ Join(left, right, _, Some(condition), _) if appliesTo(join) && !canBeInlined(condition) =>
       def side(value: Expression) = sideOf(join, value)
       val keys = conjuncts(condition).flatMap {
         case Equality(x, y) if Set(side(x), side(y)) == Set(0, 1) =>
-          Seq(x, y).filterNot(isPlain).map(Alias(_, "key")())
+          Seq(x, y).filterNot(canBeInlined).map(Alias(_, "key")())
         case _ => Nil
       }
       val computed = condition.transformDown { case value => keys.find(_.child eq value).fold(value)(_.toAttribute) }
@@ -185,6 +185,10 @@ object FlattenedJoins extends PredicateHelper {
       case _: PlanExpression[_] | _: Unevaluable => true
       case _ => false
     }
+
+  /** Whether each pass over an input may compute it anew. A user's function may ask a database, whatever it declares. */
+  private[recognise] def canBeInlined(expression: Expression): Boolean =
+    isPlain(expression) && !expression.exists(_.isInstanceOf[UserDefinedExpression])
 
   /** Each projection that uses a computed column twice doubles its expression, so a deep stack cannot be laid flat. */
   private[recognise] def isCheapToInline(project: Project): Boolean = {

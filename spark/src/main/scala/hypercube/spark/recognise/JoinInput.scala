@@ -70,8 +70,9 @@ private object JoinInput {
   /** Whatever looks into a nested column stays with Spark, which can then read only the fields that are needed. */
   private def isSeeThrough(expression: Expression): Boolean =
     FlattenedJoins
-      .isPlain(expression) && (expression.isInstanceOf[Attribute] || expression.references.forall(_.dataType match {
-      case _: StructType | _: ArrayType | _: MapType | _: VariantType => false
-      case _ => true
-    }))
+      .canBeInlined(expression) && (expression.isInstanceOf[Attribute] || expression.references.forall(
+      _.dataType match {
+        case _: StructType | _: ArrayType | _: MapType | _: VariantType => false
+        case _ => true
+      }))
 }

@@ -4,6 +4,7 @@ import scala.collection.mutable
 
 import hypercube.spark.codegen.{ExactSubstring, WordTypes}
 import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.fixes.PlainListAgg
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
@@ -173,7 +174,8 @@ private[spark] object ReadersGuards {
     case _: If | _: CaseWhen | _: InSubquery | _: OuterReference | _: CreateNamedStruct | _: GetStructField => true
     case _: With | _: CommonExpressionDef | _: CommonExpressionRef | _: SortOrder | _: AggregateExpression => true
     case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: WindowFunction => true
-    case _: Count | _: Min | _: Max | _: First | _: Last | _: MaxMinBy | _: Collect[_] | _: CentralMomentAgg => true
+    case _: Count | _: Min | _: Max | _: First | _: Last | _: MaxMinBy | _: CentralMomentAgg => true
+    case _: Collect[_] | _: PlainListAgg => true
     case _: TimestampAddInterval | _: DateAdd | _: DateSub | _: DateDiff | _: TruncInstant | _: GetTimeField => true
     case _: Upper | _: Lower | _: Concat | _: Substring | _: ExactSubstring | _: UnaryMathExpression
         if operator.dataType != LongType =>

@@ -9,6 +9,7 @@ import scala.util.Using
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.driver.DriverRuntime
+import hypercube.spark.rules.RowsOfRandomSplit
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
 import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
@@ -114,6 +115,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
       for (failure <- outcome.failed; failed <- id.flatMap(live.get)) stopSoon(failed, job.properties, failure)
     }(parasitic)
     if (holdings.nonEmpty) job.drained.onComplete(_ => holdings.foreach(_.close()))(parasitic)
+    RowsOfRandomSplit.tellTasksOf(job)
     submit()
     id.flatMap(over.get).flatten.foreach(job.cancel)
   }

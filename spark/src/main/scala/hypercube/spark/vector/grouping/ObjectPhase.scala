@@ -9,6 +9,7 @@ import hypercube.core.tile.WordColumn
 import hypercube.core.vector.aggregate.{Accumulator, Aggregate}
 import hypercube.core.vector.{RowBatch, ValueKind}
 import hypercube.spark.codegen.{ColumnPacker, GeneratedCode}
+import hypercube.spark.fixes.PlainListAgg
 import hypercube.spark.limits.MeteredAggregate
 import hypercube.spark.vector.{BatchRowView, Batches, ValueKinds}
 import org.apache.spark.sql.catalyst.InternalRow
@@ -73,7 +74,8 @@ private final case class ObjectPhase[State](
 private object WithObjectState {
   def unapply(function: AggregateFunction): Option[TypedImperativeAggregate[Any]] = function match {
     case call: Percentile if PercentilePhase.fractionOf(call).isDefined => None
-    case _: CollectList | _: CollectSet | _: ListAgg | _: Mode | _: PercentileBase | _: ApproximatePercentile =>
+    case _: CollectList | _: CollectSet | _: ListAgg | _: PlainListAgg | _: Mode | _: PercentileBase |
+        _: ApproximatePercentile =>
       Some(function.asInstanceOf[TypedImperativeAggregate[Any]])
     case _ => None
   }

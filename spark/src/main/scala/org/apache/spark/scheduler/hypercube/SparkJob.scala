@@ -1,11 +1,14 @@
 package org.apache.spark.scheduler.hypercube
 
+import java.nio.charset.StandardCharsets.US_ASCII
 import java.util.Properties
 import java.util.concurrent.{CompletableFuture, TimeUnit}
 
 import scala.concurrent.{ExecutionContext, Future, Promise}
 
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.{ShuffleDependency, SparkContext}
+import org.apache.spark.api.python.{PythonFunction, PythonRDD}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.{JobWaiter, TaskSchedulerImpl}
 import org.apache.spark.sql.hypercube.Lineage
@@ -25,6 +28,12 @@ final class SparkJob private[hypercube] (
 
   def shuffles: Seq[ShuffleDependency[_, _, _]] =
     outputs ++ rdds.flatMap(_.dependencies).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
+
+  /** Whether it reads a part of an RDD's `randomSplit`. */
+  def splitsAtRandom: Boolean = rdds.exists {
+    case python: PythonRDD => SparkJob.maySplit(FieldUtils.readField(python, "func", true).asInstanceOf[PythonFunction])
+    case other => other.scope.exists(_.getAllScopes.exists(_.name == "randomSplit"))
+  }
 
   def outcome: Future[Unit] = waiter.completionFuture
 
@@ -50,4 +59,10 @@ final class SparkJob private[hypercube] (
 
 private object SparkJob {
   private val PollMillis = 50L
+
+  /** PySpark pickles a chain of steps as one function, and sends a broadcast in its place if that is large. */
+  private def maySplit(function: PythonFunction): Boolean = {
+    def mentions(name: String): Boolean = function.command.containsSlice(name.getBytes(US_ASCII))
+    mentions("RDDRangeSampler") || !mentions("pyspark.serializers")
+  }
 }

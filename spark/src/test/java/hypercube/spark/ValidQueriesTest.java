@@ -1,0 +1,147 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import hypercube.core.error.CodedException;
+import hypercube.spark.fuzz.Snapshots;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Valid queries that stock Spark fails or gets wrong. Each must give the rows that stock Spark gives for another wording. */
+@Tag("slow")
+class ValidQueriesTest {
+    private static final Map<String, String> TABLES = Map.of(
+            "transfers",
+                    "SELECT id, id % 50 AS src, id * id % 47 AS dst, id * 37 % 1000 AS amount, id % 3 AS channel FROM range(300)",
+            "watchlist", "SELECT id * 7 AS id FROM range(1, 9)");
+
+    private static SparkSession stock;
+    private static List<SparkSession> sessions;
+
+    @BeforeAll
+    static void defineTables() {
+        var ours = LocalSpark.session();
+        stock = LocalSpark.stockSession(ours);
+        sessions = List.of(ours, LocalSpark.mendedSession(ours));
+        for (var session : List.of(stock, ours, sessions.get(1))) {
+            TABLES.forEach((name, rows) -> Snapshots.hold(session.sql(rows), 1).createOrReplaceTempView(name));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT 1 FROM transfers b WHERE b.src = t.dst AND (b.dst = t.src OR b.dst IN (SELECT id FROM watchlist)); \
+                SELECT 1 FROM transfers b WHERE b.src = t.dst AND (b.dst = t.src OR b.dst % 7 = 0 AND b.dst > 0)
+            SELECT 1 FROM transfers b JOIN watchlist w ON w.id = b.src AND b.dst = t.src + 1; \
+                SELECT 1 FROM transfers b JOIN watchlist w ON w.id = b.src WHERE b.dst = t.src + 1
+            SELECT src FROM (SELECT b.src, b.dst FROM transfers b WHERE b.src = t.src AND b.id < t.id) GROUP BY src; \
+                SELECT src FROM transfers b WHERE b.src = t.src AND b.id < t.id
+            SELECT 1 FROM transfers b WHERE b.src = t.dst AND t.amount > 100 * (SELECT count(*) FROM transfers c WHERE c.src = b.dst); \
+                SELECT 1 FROM transfers b WHERE b.src = t.dst AND t.amount > 600
+            """)
+    void aCorrelatedExists(String subquery, String reworded) {
+        assertSameRows("SELECT t.id FROM transfers t WHERE EXISTS (%s)", subquery, reworded);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            (SELECT sum(amount) / (SELECT sum(amount) FROM transfers) FROM transfers WHERE src = w.id); \
+                (SELECT sum(amount) FROM transfers WHERE src = w.id) / (SELECT sum(amount) FROM transfers)
+            (SELECT count(*) + (SELECT count(*) FROM transfers) FROM transfers WHERE src = w.id); \
+                (SELECT count(*) FROM transfers WHERE src = w.id) + 300
+            (SELECT sum(amount) FROM transfers WHERE src = w.id HAVING sum(amount) > (SELECT 10 * count(*) FROM transfers)); \
+                (SELECT sum(amount) FROM transfers WHERE src = w.id HAVING sum(amount) > 3000)
+            """)
+    void aTotalBesideACorrelatedAggregate(String value, String reworded) {
+        assertSameRows("SELECT id, %s FROM watchlist w", value, reworded);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            listagg(dst, '>') WITHIN GROUP (ORDER BY id); array_join(sort_array(collect_list((id, dst))).dst, '>')
+            listagg(dst) WITHIN GROUP (ORDER BY nullif(channel, 2) DESC NULLS FIRST, id DESC); \
+                array_join(sort_array(collect_list((channel, id, dst)), false).dst, '')
+            listagg(DISTINCT string(dst), '>') WITHIN GROUP (ORDER BY string(dst) DESC); \
+                array_join(sort_array(collect_set(string(dst)), false), '>')
+            sum(100 DIV dst) FILTER (WHERE dst <> 0); sum(100 DIV nullif(dst, 0))
+            """)
+    void anAggregateBesideTwoDistinctCounts(String value, String reworded) {
+        assertSameRows(
+                "SELECT src, %s, count(DISTINCT dst), count(DISTINCT channel) FROM transfers GROUP BY src",
+                value, reworded);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            sum(DISTINCT 100 DIV dst) FILTER (WHERE dst <> 0); sum(DISTINCT 100 DIV nullif(dst, 0))
+            min(100 / dst) FILTER (WHERE dst <> 0), max(100 / dst) FILTER (WHERE dst > 0); min(100 / nullif(dst, 0)), 100D
+            """)
+    void aDivisionThatAFilterGuards(String values, String reworded) {
+        assertSameRows("SELECT %s FROM transfers", values, reworded);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            listagg(dst + amount, '>') WITHIN GROUP (ORDER BY id)
+            listagg(sign(id + dst + amount + 1), '>')
+            """)
+    void aListInAPivot(String list) {
+        assertSameRows(
+                "SELECT %s",
+                "* FROM transfers PIVOT (%s FOR channel IN (1, 9))".formatted(list),
+                "src, %s FILTER (WHERE channel = 1), string(NULL) FROM transfers GROUP BY src".formatted(list));
+    }
+
+    @Test
+    void aNullIndexOfAFunctionThatIdentifierNames() {
+        assertSameRows(
+                "SELECT id, %s(array('low', 'high'), int(nullif(channel, 0))) FROM transfers",
+                "IDENTIFIER('element_at')", "try_element_at");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            CAST(amount / 100 AS DECIMAL(12, 2)); RANGE BETWEEN 0.015 PRECEDING AND 0.035 FOLLOWING
+            int(dst); RANGE BETWEEN UNBOUNDED PRECEDING AND 0.5 PRECEDING
+            dst; DESC RANGE BETWEEN 1.5D FOLLOWING AND 3.5D FOLLOWING
+            """)
+    void anOffsetThatIsFinerThanItsKey(String key, String frame) {
+        var query = "SELECT id, count(*) OVER (ORDER BY %s " + frame + ") FROM transfers";
+        assertSameRows(query, key, "CAST(%s AS DECIMAL(13, 3))".formatted(key));
+    }
+
+    @Test
+    void butAFrameBetweenTwoStepsOfItsKeyIsRefused() {
+        var sql = "SELECT count(*) OVER (ORDER BY id RANGE BETWEEN 0.3 FOLLOWING AND 0.7 FOLLOWING) FROM transfers";
+        assertThrows(CodedException.class, () -> sessions.get(0).sql(sql).collect());
+    }
+
+    @Test
+    void butDistinctValuesStillHaveNoOrderByAnotherColumn() {
+        var sql = "SELECT * FROM transfers PIVOT (listagg(DISTINCT dst) WITHIN GROUP (ORDER BY id) FOR channel IN (1))";
+        var refusal =
+                assertThrows(AnalysisException.class, () -> sessions.get(0).sql(sql));
+        assertEquals("INVALID_WITHIN_GROUP_EXPRESSION.MISMATCH_WITH_DISTINCT_INPUT", refusal.getCondition());
+    }
+
+    private static void assertSameRows(String query, String part, String reworded) {
+        var expected = Answer.of(stock.sql(query.formatted(reworded))).sorted();
+        assertFalse(expected.rows().isEmpty());
+        for (var session : sessions) {
+            assertEquals(
+                    expected,
+                    assertDoesNotThrow(
+                            () -> Answer.of(session.sql(query.formatted(part))).sorted()));
+        }
+    }
+}
