@@ -402,5 +402,6 @@ forms. `NullLogicGrammar` draws them over tables of at most six rows, and DuckDB
 Spark refuses about 4% of the wide grammar's queries, mostly for an aggregate in ORDER BY.
 
 - The wide grammar alone found little but the first two kinds in 1,200 seeds. The seeds from 1,000,000 on therefore draw four narrow forms.
+- The seeds from 2,000,000 on draw array indexes, those from 3,000,000 interval frames, and those from 4,000,000 nested correlations. `NullLogicFuzzerTest` requires stock Spark to be wrong on the first two kinds. Collations are not drawn.
 - At first a query was judged only if DuckDB gave one answer with and without its optimiser. That hid all 11 joins under NOT, on which its two answers differ. It now runs without its optimiser.
 - One query among the seeds 400 to 1,199 kept stock Spark's optimiser busy for minutes. Queries of over 1,000 characters are now skipped, but a run has no time limit.

@@ -25,6 +25,9 @@ import org.apache.spark.sql.SparkSession;
  */
 public final class NullLogicFuzzer {
     static final int FIRST_NARROW_SEED = 1_000_000;
+    static final int FIRST_INDEX_SEED = 2_000_000;
+    static final int FIRST_FRAME_SEED = 3_000_000;
+    static final int FIRST_NESTED_SEED = 4_000_000;
 
     /** Spark can take many minutes to plan deeply nested expressions. */
     private static final int LONGEST_QUERY = 1000;
@@ -98,7 +101,9 @@ public final class NullLogicFuzzer {
                 .map(name -> "CREATE TEMP VIEW %s AS %s".formatted(name, new NullLogicGrammar(dice).table()))
                 .toList();
         for (String view : views) duckDb.execute(view);
-        boolean compiles = dice.chance(0.15); // Compiling takes most of so small a query's time.
+        long start = number * SEEDS_PER_DATABASE;
+        // Compiling takes most of so small a query's time, but an index goes wrong only in generated code.
+        boolean compiles = dice.chance(start >= FIRST_INDEX_SEED && start < FIRST_FRAME_SEED ? 0.9 : 0.15);
         var trial = new Trial(
                 views,
                 Map.of(
@@ -113,10 +118,8 @@ public final class NullLogicFuzzer {
                         "spark.sql.autoBroadcastJoinThreshold",
                         dice.pick("10m", "10m", "-1")));
         var spark = trial.prepare(sessions.get());
-        long start = number * SEEDS_PER_DATABASE;
         for (long seed = Math.max(first, start); seed < Math.min(end, start + SEEDS_PER_DATABASE); seed++) {
-            var grammar = new NullLogicGrammar(new Dice(seed));
-            String sql = seed < FIRST_NARROW_SEED ? grammar.query() : grammar.narrowQuery();
+            String sql = queryOf(seed);
             var expected = rightAnswer(duckDb, sql);
             counts.merge(
                     expected.isPresent() ? trial.judge(spark, seed, sql, expected.get()) : Result.NOT_JUDGED,
@@ -125,11 +128,20 @@ public final class NullLogicFuzzer {
         }
     }
 
+    private static String queryOf(long seed) {
+        var grammar = new NullLogicGrammar(new Dice(seed));
+        if (seed < FIRST_NARROW_SEED) return grammar.query();
+        if (seed < FIRST_INDEX_SEED) return grammar.narrowQuery();
+        if (seed < FIRST_FRAME_SEED) return grammar.indexQuery();
+        return seed < FIRST_NESTED_SEED ? grammar.frameQuery() : grammar.nestedQuery();
+    }
+
     /** DuckDB's optimiser is off, since it changes some of these answers. */
     private static Optional<Answer> rightAnswer(DuckDb duckDb, String sql) {
         if (sql.length() > LONGEST_QUERY) return Optional.empty();
         try {
-            return Optional.of(duckDb.answerAsWritten(sql).sorted());
+            return Optional.of(
+                    duckDb.answerAsWritten(NullLogicGrammar.forDuckDb(sql)).sorted());
         } catch (SQLException cannotSay) {
             return Optional.empty();
         }

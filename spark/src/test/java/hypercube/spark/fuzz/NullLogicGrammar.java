@@ -65,6 +65,86 @@ final class NullLogicGrammar {
         };
     }
 
+    /** An element of an array, whose index is in range or NULL. */
+    String indexQuery() {
+        From from = from();
+        constructsLeft = 0;
+        String elements = Stream.generate(() -> dice.chance(0.8) ? constant() : operand(from.columns))
+                .limit(3)
+                .collect(joining(", "));
+        String element = "element_at(array(%s), %sCAST(%s %% 3 + 1 AS INT))"
+                .formatted(elements, dice.pick("", "-"), value(from.columns));
+        return switch (dice.between(0, 3)) {
+            case 0 -> "SELECT * FROM %s WHERE %s%s%s".formatted(from.sql, element, comparator(), constant());
+            case 1 -> "SELECT %s, %s FROM %s GROUP BY 1".formatted(element, aggregate(from), from.sql);
+            default -> "SELECT *, %s FROM %s".formatted(element, from.sql);
+        };
+    }
+
+    /** A frame of days, months or years, over times near the ends of months and a leap day. */
+    String frameQuery() {
+        String times = Stream.generate(() -> "(TIMESTAMP '%s %s:00:00')"
+                        .formatted(
+                                dice.pick(
+                                        "2023-02-28",
+                                        "2024-01-30",
+                                        "2024-01-31",
+                                        "2024-02-28",
+                                        "2024-02-29",
+                                        "2024-03-30",
+                                        "2024-03-31"),
+                                dice.pick("06", "12", "18")))
+                .limit(dice.between(8, 14))
+                .collect(joining(", ", "", dice.pick("", ", (NULL)")));
+        String span = "INTERVAL " + dice.pick("1 MONTH", "1 MONTH", "2 MONTH", "1 YEAR", "30 DAY");
+        String frame = dice.pick(
+                "%s PRECEDING AND CURRENT ROW",
+                "CURRENT ROW AND %s FOLLOWING",
+                "%1$s PRECEDING AND %1$s FOLLOWING",
+                "UNBOUNDED PRECEDING AND %s " + dice.pick("PRECEDING", "FOLLOWING"),
+                "%s " + dice.pick("PRECEDING", "FOLLOWING") + " AND UNBOUNDED FOLLOWING");
+        From from = aliased(dice.pick(TABLES));
+        String window = "%sORDER BY ts%s RANGE BETWEEN %s"
+                .formatted(dice.pick("", "PARTITION BY a "), direction(), frame.formatted(span));
+        return "SELECT a, b, CAST(ts AS STRING), %s OVER (%s) FROM (VALUES %s) times(ts) LEFT JOIN %s ON true"
+                .formatted(
+                        dice.pick("count(*)", "count(b)", "sum(b)", "min(hour(ts))", "max(day(ts))"),
+                        window,
+                        times,
+                        from.sql);
+    }
+
+    /** A subquery that reads the outer row in an ON clause, below a GROUP BY, or beside a subquery of its own. */
+    String nestedQuery() {
+        constructsLeft = 0;
+        From outer = relation();
+        From inner = relation();
+        From third = relation();
+        String link = link(inner.columns, outer.columns);
+        String rows = switch (dice.between(0, 3)) {
+            case 0 -> "JOIN %s ON %s AND %s".formatted(third.sql, link(third.columns, inner.columns), link);
+            case 1 ->
+                "WHERE %s AND %s%s%s"
+                        .formatted(link, dice.pick(outer.columns), comparator(), scalarSubquery(inner.columns));
+            case 2 -> "WHERE %s AND %s".formatted(link(inner.columns, outer.columns, "%s = %s"), link);
+            default -> "WHERE %s OR %s".formatted(link, subqueryCondition(inner.columns));
+        };
+        String found = "(SELECT %s FROM %s %s) found".formatted(String.join(", ", inner.columns), inner.sql, rows);
+        return dice.pick(
+                        "SELECT * FROM %s WHERE EXISTS (SELECT a FROM %s)",
+                        "SELECT * FROM %s WHERE NOT EXISTS (SELECT a FROM %s GROUP BY a)",
+                        "SELECT * FROM %s WHERE b IN (SELECT a FROM %s)",
+                        "SELECT *, (SELECT count(b) FROM %2$s) FROM %1$s",
+                        "SELECT *, (SELECT sum(b) + (SELECT count(*) FROM t) FROM %2$s) FROM %1$s",
+                        "SELECT * FROM %s, LATERAL %s")
+                .formatted(outer.sql, found);
+    }
+
+    /** DuckDB has other names for the functions of arrays. */
+    static String forDuckDb(String sql) {
+        return sql.replace("element_at(array(", "list_extract(list_value(");
+    }
+
     /** @param outer the columns of the enclosing query that it may read */
     private String subquery(List<String> outer) {
         if (outer.isEmpty() || dice.chance(0.35)) return query();
