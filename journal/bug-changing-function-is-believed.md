@@ -2,7 +2,7 @@
 
 **Found by.** A review of the limits in our documents.
 
-**How it showed.** On a Spark of your own, `JOIN acc a ON a.id = look_up(l.id)` lost nearly all of its 100 rows, although every value of `look_up` has an account. The function was not marked `asNondeterministic`.
+**How it showed.** On a Spark of your own, `JOIN acc a ON a.id = look_up(l.id)` lost nearly all of its 100 rows or failed, although every value of `look_up` has an account. The function was not marked `asNondeterministic`.
 
 **Cause.** The join called the function in each pass, above [the rows that it keeps and checks](bug-two-readings-of-an-rdd.md). Key filters from one pass dropped the partners of the next.
 

@@ -2,7 +2,7 @@
 
 **Found by.** A review of the limits in our documents.
 
-**How it showed.** The documents warned that `joined.rdd.randomSplit(...)` could lose and repeat rows.
+**How it showed.** The documents warned that `joined.rdd.randomSplit(...)` could lose and repeat rows. No overlap was forced, so the tests ask for the order that rules one out.
 
 **Cause.** Each part draws by a row's position in its partition. A join's partition has the same rows for every job, but their order depends on how tiles arrive and on which threads join them.
 
