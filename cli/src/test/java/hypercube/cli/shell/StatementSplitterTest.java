@@ -23,11 +23,22 @@ class StatementSplitterTest {
                 "SELECT 'a''b;', `a``;`",
                 "SELECT '😀;ß'",
                 "SELECT -- a backslash \\\n;\n1",
-                "SELECT -- it's;\n1"
+                "SELECT -- it's;\n1",
+                "SELECT 1--one;\n+ 2",
+                "SET VAR n = 1--one;\n+ 2",
+                "UPDATE t SET n = 1--one;\n+ 2",
+                "SET ref = --one;\n2"
             })
     void aSemicolonInAQuoteOrCommentEndsNothing(String statement) {
         assertEquals(new StatementSplitter(List.of(), statement), StatementSplitter.in(statement));
         assertEquals(new StatementSplitter(List.of(statement), ""), StatementSplitter.in(statement + "; -- done\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INV--17", "Smith--Jones Ltd", "C--", "a---b", "/in/*.csv", "/in/*/day"})
+    void signsWithinASettingsValueHideNoSemicolon(String value) {
+        List<String> statements = List.of("SELECT 1", "SET a = " + value, "set b=" + value, "SELECT /* c */ 2");
+        assertEquals(new StatementSplitter(statements, ""), StatementSplitter.in(String.join(";\n", statements) + ";"));
     }
 
     @Test

@@ -11,7 +11,7 @@ public final class SqlLexer {
     /** The lexer expects capitals. Each code point is changed by itself, so that all keep their positions. */
     public static SqlBaseLexer of(String text) {
         int[] capitals = text.codePoints().map(Character::toUpperCase).toArray();
-        return new SqlBaseLexer(CharStreams.fromString(new String(capitals, 0, capitals.length)));
+        return new SetValueLexer(CharStreams.fromString(new String(capitals, 0, capitals.length)));
     }
 
     /** Each comment, and each run of space outside quotes, becomes one space. */

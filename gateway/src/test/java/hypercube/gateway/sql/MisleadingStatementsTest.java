@@ -139,10 +139,28 @@ class MisleadingStatementsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a--b", "/in/*/2026/*/", "/in/*_old*/day", "/in/*.csv", "'a -- b'"})
+    @ValueSource(
+            strings = {"a--b", "Smith--Jones Ltd", "C--", "/in/*/2026/*/", "/in/*_old*/day", "/in/*.csv", "'a -- b'"})
     void aValueMayLookLikeAComment(String value) {
-        session.sql("SET word = " + value);
-        assertEquals(value, session.conf().get("word"));
+        for (String end : List.of("", " ", "\n", ";", " -- the usual")) {
+            session.sql("SET word = " + value + end);
+            assertEquals(value, session.conf().get("word"));
+        }
+    }
+
+    @Test
+    void aParameterHoldsNoVariableThoughItsStatementIsParsedAgain() {
+        session.sql("SET day = MON");
+        Map<String, Object> values = Map.of("a", "x${day}");
+        session.sql("CREATE TEMP VIEW saved AS SELECT :a AS r", values);
+        session.sql("CREATE TEMPORARY FUNCTION saved() RETURNS STRING RETURN :a", values);
+        assertEquals("x${day}", session.sql("FROM saved").first().getString(0));
+        assertEquals("x${day}", session.sql("SELECT saved()").first().getString(0));
+        assertEquals("x${day}", session.sql("SELECT :a", values).first().getString(0));
+        assertEquals(
+                "${day}",
+                session.sql("SELECT 1 AS IDENTIFIER(:a)", Map.<String, Object>of("a", "`${day}`"))
+                        .columns()[0]);
     }
 
     /** Spark would hide the last two, for the "url" and the "token" in them. */

@@ -35,6 +35,8 @@ object PastedParameter {
     case (row: InternalRow, StructType(fields)) =>
       call("NAMED_STRUCT", fields.length)(at =>
         s"${Literal(fields(at).name).sql}, ${part(row, at, fields(at).dataType)}")
+    // A view's or a function's text is parsed again, and must not seem to have a variable then.
+    case (_, _: StringType) => Literal(value, dataType).sql.replaceAll("(?<=[$])(?=[{])", "' '")
     case _ => Literal(value, dataType).sql
   }
 
