@@ -62,6 +62,16 @@ class CsvExactRowsTest {
             id;x~1;100,00 kr~2;9,00 kr                        ! unit ! kr ! [1,100.00] [2,9.00]
             id,x~1,2026-01-30~2,46052                         ! types ! x STRING ! [1,2026-01-30] [2,46052]
             id,booked_at~1,46052.5                            ! types ! booked_at DOUBLE ! [1,46052.5]
+            staff~name~Ada~Ben                                ! header ! 2 ! [Ada] [Ben]
+            c9bf-9e57,f47ac10b~16a5-4c89,58cc437e             ! header ! 0 ! [16a5-4c89,58cc437e] [c9bf-9e57,f47ac10b]
+            cus_NffrFe~cus_9s6XKz~cus_4QFO                    ! header ! 0 ! [cus_4QFO] [cus_9s6XKz] [cus_NffrFe]
+            account,opened~A1,2026-01-01~~a,b,c,d~1,2,3,4~5,6,7,8 ! header ! 4 ! [1,2,3,4] [5,6,7,8]
+            a,b,x~Total,,3.75~c,d,1.50~e,f,2.25               ! skip ! Total||* ! [c,d,1.50] [e,f,2.25]
+            a,x~Total,3.75~c,1.50~e,2.25~Total,1.00~f,1.00    ! skip ! Total|* ! [c,1.50] [e,2.25] [f,1.00]
+            a,b,x~c,d,1.50~e,f,2.25~,,3.75~By Finance,,       ! footer ! 2 ! [c,d,1.50] [e,f,2.25]
+            a,card,All~c,1.50,11.50~e,2.25,4.25~All,3.75,15.75 ! footer ! 1 ! [c,1.50,11.50] [e,2.25,4.25]
+            a;x~c;10,25~d;20,50~e;3,75~Gesamtergebnis;34,50   ! footer ! 1 ! [c,10.25] [d,20.50] [e,3.75]
+            a,b,x~c,d,1025~e,f,2050~g,h,375~,合計,3450        ! footer ! 1 ! [c,d,1025] [e,f,2050] [g,h,375]
             """)
     void aFileWithTwoReadingsIsRefusedUntilAnOptionChooses(String lines, String option, String value, String rows) {
         assertFails(MALFORMED_CSV, "--" + option, () -> load(REPLACE, Map.of(), lines));
@@ -88,6 +98,14 @@ class CsvExactRowsTest {
             id,memo~1,"a~b"~2,"c~d, e"                        ! [1,a~b] [2,c~d, e]
             id,path~1,"\\\\host\\a, b"                        ! [1,\\\\host\\a, b]
             id;x~1;100,00+~2;25,50-                           ! [1,100.00] [2,-25.50]
+            x~text                                            ! [text]
+            kind~text~image                                   ! [image] [text]
+            memo,x,fee~a,1.00,0.50~a,-1.00,-0.50~Lump sum,5.00,0.00 ! [Lump sum,5.00,0.00] [a,-1.00,-0.50] [a,1.00,0.50]
+            Report,Transfers~Account,12345678~~a,b,c,d~1,2,3,4 ! [1,2,3,4]
+            Report,X~Start,2026-01-01~End,2026-01-31~~a,b,c,d~1,2,3,4~5,6,7,8 ! [1,2,3,4] [5,6,7,8]
+            c1,c2~A7,B2~C3,D4                                 ! [A7,B2] [C3,D4]
+            a,x~b,1.25~c,2.50~d,3.75                          ! [b,1.25] [c,2.50] [d,3.75]
+            a,x~b,10.00~c,20.00~d,30.00~e,60.00               ! [b,10.00] [c,20.00] [d,30.00] [e,60.00]
             """)
     void aFileWithOneReadingLoads(String lines, String rows) {
         load(REPLACE, Map.of(), lines);
@@ -139,6 +157,30 @@ class CsvExactRowsTest {
         assertEquals(81, load(REPLACE, Map.of("skip", "Subtotal"), lines).rows());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            a,b,x~c,Total,10.25~c,d,20.50~Total,,30.75~Total,e,5.00~f,d,6.00~Total,,11.00 ! Total||*
+            a,x~c,10.25~d,20.50~Total,30.75~Total,5.00~e,6.00                             ! Total|30.75
+            """)
+    void theSkipThatARefusalNamesKeepsTheFirmTotal(String lines, String pattern) {
+        assertFails(MALFORMED_CSV, "--skip '" + pattern + "'", () -> load(REPLACE, Map.of(), lines));
+        assertEquals(4, load(REPLACE, Map.of("skip", pattern), lines).rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2026-01-01,3", "never,20"})
+    void aTableWithoutNumbersIsNoTitle(String value, int rows) {
+        String lines = "who,opened~" + ("Ada," + value + "~").repeat(rows) + "~a,b,c,d" + "~1,2,3,4".repeat(30);
+        assertFails(MALFORMED_CSV, "rows of another table", () -> load(REPLACE, Map.of(), lines));
+    }
+
+    @Test
+    void aDayWithoutRowsHasTheHeaderOfTheOthers() {
+        load(REPLACE, Map.of(), "Debtor,Amt~", "Debtor,Amt~1,3.50");
+        assertEquals("[1,3.50]", rows());
+        assertFails(MALFORMED_CSV, "may be a row", () -> load(REPLACE, Map.of(), "2,4.50~", "Debtor,Amt~1,3.50"));
+    }
+
     @Test
     void noFileSettlesTheNotationOfAnother() {
         assertFails(MALFORMED_CSV, "--date-format", () -> load(REPLACE, Map.of(), "day~30/01/2026", "day~01/02/2026"));
@@ -173,6 +215,24 @@ class CsvExactRowsTest {
         it.replace("t=" + folders("first", "150"));
         Path next = folders("next", "NA");
         assertFails(SCHEMA_MISMATCH, "'NA'", () -> it.append("t=" + next));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.1,1.10,1.2,DOUBLE", "1.10,1.1,1.20,'DECIMAL(18,2)'", "4000,4000.0,07,BIGINT"})
+    void anAppendMergesFoldersOnlyWhenToldTo(String first, String alike, String other, String type) throws IOException {
+        it.replace("t=" + folders("first", first));
+        it.append("t=" + folders("other", other));
+        Path next = folders("next", alike);
+        assertFails(SCHEMA_MISMATCH, "--types 'part " + type, () -> it.append("t=" + next));
+        load(APPEND, Map.of("types", "part " + type), List.of(next));
+        assertEquals(List.of("[3,2]"), it.rows("SELECT count(*), count(DISTINCT part) FROM t"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NA,NA", "NULL,", "\"\",\"\"", "-,n/a"})
+    void marksForMissingValuesDoNotShowThatAColumnIsText(String one, String other) {
+        load(REPLACE, Map.of(), "id,fee~1," + one + "~2," + (other == null ? "" : other));
+        assertFails(MALFORMED_CSV, "--types 'fee STRING'", () -> load(APPEND, Map.of(), "id,fee~3,9.50"));
     }
 
     @Test

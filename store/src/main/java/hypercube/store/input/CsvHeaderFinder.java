@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  */
 final class CsvHeaderFinder {
     private static final int MOST_TITLE_LINES = 30;
+    private static final int MOST_LABELLED_LINES = 15;
 
     private final CsvSample sample;
     private final CsvFile file;
@@ -114,7 +115,7 @@ final class CsvHeaderFinder {
                 || split.stream().anyMatch(line -> isLikeARow(line) || sharesNames(line, names))
                 || split.stream().filter(line -> line.filled().size() > 2).count() > 1
                 || (split.size() > 1
-                        && (split.stream().skip(1).allMatch(this::hasNumber) || evidence.usualNames(split.get(0)) > 1));
+                        && (areLikeRows(split.subList(1, split.size())) || evidence.usualNames(split.get(0)) > 1));
         if (mayBeRows) {
             long number = lines.get(header).number();
             throw file.malformed(
@@ -123,6 +124,20 @@ final class CsvHeaderFinder {
                                     + " of its own, or give --header %d to leave them out")
                             .formatted(number, number));
         }
+    }
+
+    /** A title too may have an account's number after its label, or the two dates of a period. */
+    private boolean areLikeRows(List<CsvLine> rows) {
+        if (rows.size() > MOST_LABELLED_LINES) {
+            return true;
+        } else if (rows.stream().allMatch(CsvNameEvidence::startsWithLabel)) {
+            return false;
+        }
+        boolean datesCount = rows.size() > 2
+                || rows.stream()
+                        .allMatch(row -> CsvNameEvidence.hasDigits(row.filled().get(0)));
+        return rows.stream()
+                .allMatch(row -> datesCount ? row.filled().stream().anyMatch(evidence::isValue) : hasNumber(row));
     }
 
     private boolean isLikeARow(CsvLine line) {
@@ -177,8 +192,16 @@ final class CsvHeaderFinder {
         }
         boolean mostlyUsual = 2 * evidence.usualNames(line) > filled;
         return isNext
-                ? mostlyUsual && evidence.usualNames(top) == 0 && !evidence.isKnown(top)
+                ? mostlyUsual && evidence.usualNames(top) == 0 && !evidence.isKnown(top) && !isAllInLowerCase(index - 1)
                 : filled > 1 && (mostlyUsual || evidence.hasWordAboveValues(line, below(index)));
+    }
+
+    /** As with {@code kind} above {@code text} and {@code image}, where no line stands out as a title or as names. */
+    private boolean isAllInLowerCase(int from) {
+        return lines.stream()
+                .skip(from)
+                .flatMap(line -> line.filled().stream())
+                .allMatch(text -> text.matches("[\\p{Ll}_]+"));
     }
 
     private CodedException unclearTitle(int candidate) {

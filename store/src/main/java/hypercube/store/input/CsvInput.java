@@ -1,6 +1,8 @@
 package hypercube.store.input;
 
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,12 +44,7 @@ record CsvInput(Dataset<Row> rows, long surveyedRows) {
                                 folderColumns(listing, file, table),
                                 options)))
                 .toList();
-        Set<String> knownNames = CsvLoadPlan.knownNames(table, options);
-        List<CsvTask> tasks = context.parallelize(files, files.size())
-                .flatMap(file -> CsvLayout.tasksOf(
-                                file, knownNames, hadoop.value().value(), notes::add)
-                        .iterator())
-                .collect();
+        List<CsvTask> tasks = tasksOf(context, files, CsvLoadPlan.knownNames(table, options), hadoop, notes);
         if (tasks.isEmpty()) {
             throw files.get(0)
                     .malformed(1, "the file is empty, and no other file shows the columns. Name them with --columns");
@@ -64,6 +61,37 @@ record CsvInput(Dataset<Row> rows, long surveyedRows) {
                 .flatMap(piece ->
                         Iterators.transform(piece.rows(hadoop.value().value(), notes::add), RowFactory::create));
         return new CsvInput(spark.createDataFrame(rows, plan.schema()), plan.rows());
+    }
+
+    /** A file without rows cannot show that its line is a header, so it is judged by the names that the others have. */
+    private static List<CsvTask> tasksOf(
+            JavaSparkContext context,
+            List<CsvFile> files,
+            Set<String> knownNames,
+            Broadcast<SerializableConfiguration> hadoop,
+            CollectionAccumulator<String> notes) {
+        List<CsvTask> tasks = new ArrayList<>(context.parallelize(files, files.size())
+                .flatMap(file -> CsvLayout.tasksUnlessInDoubt(
+                                file, knownNames, hadoop.value().value(), notes::add)
+                        .iterator())
+                .collect());
+        Set<String> allNames = new HashSet<>(knownNames);
+        Set<String> settled = new HashSet<>();
+        for (CsvTask task : tasks) {
+            if (settled.add(task.layout().file().path())) {
+                task.layout().header().written().forEach(name -> allNames.add(InputSchema.key(name)));
+            }
+        }
+        List<CsvFile> rest =
+                files.stream().filter(file -> !settled.contains(file.path())).toList();
+        if (!rest.isEmpty()) {
+            tasks.addAll(spread(context, rest)
+                    .flatMap(file -> CsvLayout.tasksOf(
+                                    file, allNames, hadoop.value().value(), notes::add)
+                            .iterator())
+                    .collect());
+        }
+        return tasks;
     }
 
     /** Several pieces go to one task once the cores are busy, so that a large load makes large files. */

@@ -1,11 +1,14 @@
 package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.lang3.StringUtils;
@@ -69,6 +72,27 @@ record CsvLayout(
         }
     }
 
+    /** Like {@link #tasksOf}, but none for a file of one doubtful line, which other files may show to be a header. */
+    static List<CsvTask> tasksUnlessInDoubt(
+            CsvFile file, Set<String> knownNames, Configuration hadoop, Consumer<String> notes) {
+        try {
+            return tasksOf(file, knownNames, hadoop, notes);
+        } catch (CodedException refusal) {
+            if (refusal.code() == ErrorCode.MALFORMED_CSV && hasOneLine(file, hadoop)) {
+                return List.of();
+            }
+            throw refusal;
+        }
+    }
+
+    private static boolean hasOneLine(CsvFile file, Configuration hadoop) {
+        try {
+            return CsvSample.of(file, file.head(hadoop)).lines().size() == 1;
+        } catch (IOException failure) {
+            throw ReadErrorClassifier.file(file.path(), failure);
+        }
+    }
+
     /** The header's names, and then the folders'. */
     List<String> names() {
         return Stream.concat(header.names().stream(), folderColumns.stream().map(column -> column[0]))
@@ -118,10 +142,18 @@ record CsvLayout(
         return lines - line.number() < LIKELY_FOOTER_LINES;
     }
 
-    private static boolean isSkipped(CsvLine line, List<String> patterns) {
+    /** The fields with bars between them, which is how {@code --skip} names a whole row. */
+    String joined(CsvLine line) {
+        return IntStream.range(0, header.names().size())
+                .mapToObj(line::stripped)
+                .collect(Collectors.joining("|"));
+    }
+
+    boolean isSkipped(CsvLine line, List<String> patterns) {
         return !patterns.isEmpty()
-                && line.filled().stream()
-                        .anyMatch(text -> patterns.stream().anyMatch(one -> FilenameUtils.wildcardMatch(text, one)));
+                && patterns.stream()
+                        .anyMatch(one -> line.filled().stream().anyMatch(text -> FilenameUtils.wildcardMatch(text, one))
+                                || (one.contains("|") && FilenameUtils.wildcardMatch(joined(line), one)));
     }
 
     private void requireHeadersWidth(CsvLine line) {

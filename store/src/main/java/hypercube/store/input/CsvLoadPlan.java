@@ -200,6 +200,19 @@ final class CsvLoadPlan {
         if (folder.filter(text -> !text.isEmpty() && CsvValue.meansMissing(text))
                 .isPresent()) {
             throw FolderColumns.misfit(name, type, folder.get(), layout.file().path());
+        } else if (!declared
+                && folder.filter(text -> FolderColumns.isRespelledBy(type, text))
+                        .isPresent()) {
+            throw new CodedException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    ("The column %s is %s, which cannot hold '%s' as it is written in the path of %s. Give %s if it is"
+                                    + " a number, or load the whole table again to keep it as text.")
+                            .formatted(
+                                    name,
+                                    type.sql(),
+                                    folder.get(),
+                                    layout.file().path(),
+                                    new CsvCell(layout.file(), 0, name, folder.get()).typeOption(type.sql())));
         } else if (folder.isPresent() && !(type instanceof DatetimeType)) {
             return new CsvColumn(name, type, List.of(new CsvNumberNotation('.', "")), true, declared);
         }

@@ -20,6 +20,8 @@ final class CsvNameEvidence {
             + "|target|text|title|to|url|user|value|word|betrag|konto|kunde|land|ort|stadt|nom|pays|ville|nombre|ciudad)"
             + "s?[ _]?\\d?");
 
+    private static final int SHORTEST_CODE = 6;
+
     private final Set<String> knownNames;
     private final boolean namesGiven;
     private final List<CsvNotation> notations;
@@ -54,6 +56,7 @@ final class CsvNameEvidence {
         Set<String> texts = new HashSet<>();
         below.forEach(row -> texts.addAll(row.filled()));
         return line.filled().stream().noneMatch(texts::contains)
+                && !any(line, at -> isCodeLikeThoseBelow(line.stripped(at), at, below))
                 && (any(line, at -> isWordAboveCodes(line, at, below))
                         || (!namesGiven && line.filled().stream().allMatch(CsvNameEvidence::isInLowerCase)));
     }
@@ -87,6 +90,12 @@ final class CsvNameEvidence {
 
     long usualNames(CsvLine line) {
         return line.filled().stream().filter(CsvNameEvidence::isUsualName).count();
+    }
+
+    /** As {@code Account,12345678} does. */
+    static boolean startsWithLabel(CsvLine line) {
+        String first = line.filled().get(0);
+        return isUsualName(first) && !hasDigits(first);
     }
 
     /** A number, a date or a truth value, also one that the load cannot read without an option. */
@@ -162,6 +171,23 @@ final class CsvNameEvidence {
                 && below.stream().allMatch(row -> hasDigits(row.stripped(at)));
     }
 
+    /** Generated identifiers have one shape, as UUIDs and hashes do, or one prefix, such as {@code cus_}. */
+    private static boolean isCodeLikeThoseBelow(String text, int at, List<CsvLine> below) {
+        String shape = shapeOf(text);
+        String prefix = text.substring(0, StringUtils.indexOfAnyBut(shape, "0") + 1);
+        return text.length() >= SHORTEST_CODE
+                && !text.matches("[\\p{Ll}_ ]+")
+                && isMostly(
+                        other -> (!prefix.isEmpty() && other.startsWith(prefix))
+                                || (hasDigits(text) && hasDigits(other) && shape.equals(shapeOf(other))),
+                        at,
+                        below);
+    }
+
+    private static String shapeOf(String text) {
+        return text.replaceAll("[\\p{L}\\d]", "0");
+    }
+
     private boolean isReadBy(Class<? extends CsvNotation> kind, String text) {
         return notations.stream().anyMatch(notation -> kind.isInstance(notation) && notation.plain(text) != null);
     }
@@ -199,7 +225,7 @@ final class CsvNameEvidence {
         return text.matches("(19|20)\\d\\d");
     }
 
-    private static boolean hasDigits(String text) {
+    static boolean hasDigits(String text) {
         return StringUtils.containsAny(text, "0123456789");
     }
 }

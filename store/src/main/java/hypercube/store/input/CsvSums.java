@@ -1,6 +1,7 @@
 package hypercube.store.input;
 
 import java.io.Serializable;
+import java.math.BigDecimal;
 import java.util.List;
 
 /** The sum of each column over some rows of a CSV file, in each notation that its numbers may have. */
@@ -36,8 +37,10 @@ final class CsvSums implements Serializable {
         this.filled = new long[columns];
     }
 
-    void add(CsvLine row) {
+    /** Returns whether the row has a number. */
+    boolean add(CsvLine row) {
         rows++;
+        boolean hasNumber = false;
         for (int column = 0; column < filled.length; column++) {
             String text = row.stripped(column);
             filled[column] += text.isEmpty() ? 0 : 1;
@@ -48,10 +51,26 @@ final class CsvSums implements Serializable {
                     sums[column * notations.length + at] += number;
                     magnitudes[column * notations.length + at] += Math.abs(number);
                     counts |= number != 0;
+                    hasNumber = true;
                 }
             }
             addends[column] += counts ? 1 : 0;
         }
+        return hasNumber;
+    }
+
+    CsvSums with(CsvLine row) {
+        CsvSums result = copy();
+        result.add(row);
+        return result;
+    }
+
+    CsvSums without(CsvLine row) {
+        return minus(new CsvSums(filled.length, List.of(notations)).with(row));
+    }
+
+    boolean isEmpty() {
+        return rows == 0;
     }
 
     CsvSums plus(CsvSums other) {
@@ -94,7 +113,7 @@ final class CsvSums implements Serializable {
             }
             int places = placesOf(plain);
             double rounding = places == 0 ? 0 : 0.5 * Math.pow(10, -places);
-            double drift = magnitudes[column * notations.length + at] * (addends[column] + 1) * Math.ulp(1.0);
+            double drift = drift(column, at);
             double error = Math.abs(sums[column * notations.length + at] - claimed);
             if (error <= rounding + drift) {
                 return Match.EXACT;
@@ -103,6 +122,32 @@ final class CsvSums implements Serializable {
             }
         }
         return best;
+    }
+
+    /** The significant digits of a number that is the column's sum, without those that the sum is too inexact to show. */
+    int provenDigits(int column, String text) {
+        int most = 0;
+        for (int at = 0; at < notations.length; at++) {
+            String plain = notations[at].plain(text);
+            double claimed = number(plain);
+            if (Double.isFinite(claimed) && claimed != 0) {
+                double error = Math.abs(sums[column * notations.length + at] - claimed);
+                if (error <= 0.5 * Math.pow(10, -placesOf(plain)) + drift(column, at)) {
+                    int shown = (int) Math.log10(Math.abs(claimed) / drift(column, at));
+                    most = Math.max(
+                            most,
+                            Math.min(
+                                    shown,
+                                    new BigDecimal(plain).stripTrailingZeros().precision()));
+                }
+            }
+        }
+        return most;
+    }
+
+    /** The most by which adding doubles may have missed the true sum. */
+    private double drift(int column, int notation) {
+        return magnitudes[column * notations.length + notation] * (addends[column] + 1) * Math.ulp(1.0);
     }
 
     private CsvSums combined(CsvSums other, int sign) {

@@ -5,6 +5,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -45,6 +46,9 @@ final class CsvTotals implements Serializable {
     /** Beyond the marks, the first row that is a total whatever its numbers are. */
     private Mark lateTotal;
 
+    /** Where a total stands if only footnotes follow. */
+    private CsvLine lastWithNumber;
+
     CsvTotals(CsvLayout layout) {
         CsvOptions options = layout.file().options();
         this.layout = layout;
@@ -64,7 +68,9 @@ final class CsvTotals implements Serializable {
         } else if (label >= 0 && lateTotal == null && isLabelledBeyondDoubt(new Mark(row, label, sums))) {
             lateTotal = new Mark(row, label, sums.copy());
         }
-        sums.add(row);
+        if (sums.add(row)) {
+            lastWithNumber = row;
+        }
     }
 
     void merge(CsvTotals later) {
@@ -78,6 +84,7 @@ final class CsvTotals implements Serializable {
                     }
                 });
         sums = sums.plus(later.sums);
+        lastWithNumber = later.lastWithNumber == null ? lastWithNumber : later.lastWithNumber;
     }
 
     /**
@@ -90,6 +97,7 @@ final class CsvTotals implements Serializable {
             return false;
         }
         Mark last = new Mark(row, labelIn(row), sums);
+        requireNoTotalOnTop(last);
         requireNoSubtotals(last);
         if (mayDrop && isProven(last)) {
             return true;
@@ -101,9 +109,40 @@ final class CsvTotals implements Serializable {
                         || isLabelledBeyondDoubt(last)
                         || (!footerGiven && hasOnlyNumbers(last) && row.filled().size() < columns);
         if (doubtful) {
-            throw refusal(last, true);
+            throw refusal(last, last);
+        } else if (!footerGiven
+                && lastWithNumber != null
+                && numbers(last, 0).findAny().isEmpty()) {
+            Mark aboveFootnotes = new Mark(lastWithNumber, -1, sums.without(lastWithNumber));
+            if (isBareSum(aboveFootnotes)) {
+                throw refusal(aboveFootnotes, last);
+            }
         }
         return false;
+    }
+
+    private void requireNoTotalOnTop(Mark last) {
+        if (!marks.isEmpty() && marks.get(0).above.isEmpty()) {
+            Mark first = marks.get(0);
+            if (addsUp(first, sums.with(last.row).without(first.row), 2) || addsUp(first, sectionBelow(0, last), 2)) {
+                throw refusal(first, last);
+            }
+        }
+    }
+
+    /** The rows between a mark and the one before it. */
+    private static CsvSums sectionAbove(List<Mark> all, int at) {
+        CsvSums above = all.get(at).above;
+        return at == 0 ? above : above.minus(all.get(at - 1).above).without(all.get(at - 1).row);
+    }
+
+    private CsvSums sectionBelow(int at, Mark last) {
+        if (at + 1 < marks.size()) {
+            return sectionAbove(marks, at + 1);
+        }
+        return (last.label < 0 ? sums.with(last.row) : sums)
+                .minus(marks.get(at).above)
+                .without(marks.get(at).row);
     }
 
     /** One row in many may be the sum of those since the previous label by chance, but most of them cannot. */
@@ -116,22 +155,16 @@ final class CsvTotals implements Serializable {
         for (int at = 0; at < all.size(); at++) {
             Mark mark = all.get(at);
             if (mark != last && (isLabelledBeyondDoubt(mark) || addsUp(mark, mark.above, 2))) {
-                throw refusal(mark, false);
+                throw refusal(mark, last);
             }
-            CsvSums section = mark.above;
-            if (at > 0) {
-                CsvSums earlier = all.get(at - 1).above.copy();
-                earlier.add(all.get(at - 1).row);
-                section = section.minus(earlier);
-            }
-            if (addsUp(mark, section, 1)) {
+            if (addsUp(mark, sectionAbove(all, at), 1)) {
                 closingSections.add(mark);
             }
         }
         if (closingSections.size() > 1 && 2 * closingSections.size() > all.size()) {
-            throw refusal(closingSections.get(0), false);
+            throw refusal(closingSections.get(0), last);
         } else if (lateTotal != null) {
-            throw refusal(lateTotal, false);
+            throw refusal(lateTotal, last);
         }
     }
 
@@ -159,10 +192,29 @@ final class CsvTotals implements Serializable {
     private boolean isBareSum(Mark mark) {
         String first = mark.row.stripped(0);
         long texts = mark.row.filled().size() - numbers(mark, 0).count();
+        if (texts == 1 && hasWord(mark.row) && addsUpBeyondChance(mark)) {
+            return true;
+        }
         boolean afterText = texts == 1 && !first.isEmpty() && sums.places(first) < 0 && sums.addends(0) == 0;
         return ((first.isEmpty() && texts == 0)
                         || (afterText && hasGap(mark) && !amounts(mark).isEmpty()))
-                && addsUp(mark, sums, 2);
+                && addsUp(mark, mark.above, 2);
+    }
+
+    private static boolean hasWord(CsvLine row) {
+        return !row.filled().stream().allMatch(CsvNameEvidence::hasDigits);
+    }
+
+    /** 60 follows 10, 20 and 30 by chance. It takes five digits of sums, or three if each number sums three rows. */
+    private boolean addsUpBeyondChance(Mark mark) {
+        int digits = 0;
+        boolean eachSumsThree = true;
+        for (int at : quantities(mark, 0).toArray()) {
+            int proven = mark.above.addends(at) < 2 ? 0 : mark.above.provenDigits(at, mark.row.stripped(at));
+            digits += proven;
+            eachSumsThree &= proven > 0 && mark.above.addends(at) > 2;
+        }
+        return digits >= (eachSumsThree ? 3 : 5);
     }
 
     /** Whether it lacks a field that every row above it has. */
@@ -176,8 +228,21 @@ final class CsvTotals implements Serializable {
         List<Integer> amounts = amounts(mark);
         return (amounts.isEmpty() ? claims(mark).boxed().toList() : amounts)
                 .stream()
+                        .filter(at -> !isIdleZero(mark, at))
                         .anyMatch(at -> rows.addends(at) >= leastAddends
                                 && rows.match(at, mark.row.stripped(at)) != CsvSums.Match.NONE);
+    }
+
+    /** A balanced journal sums to zero after every entry, so a zero beside another amount shows nothing in a full row. */
+    private boolean isIdleZero(Mark mark, int column) {
+        return isZero(mark.row.stripped(column))
+                && !hasGap(mark)
+                && !hasOnlyNumbers(mark)
+                && quantities(mark, 0).anyMatch(at -> !isZero(mark.row.stripped(at)));
+    }
+
+    private static boolean isZero(String number) {
+        return StringUtils.containsNone(number, "123456789");
     }
 
     private List<Integer> amounts(Mark mark) {
@@ -216,13 +281,42 @@ final class CsvTotals implements Serializable {
         return -1;
     }
 
-    private CodedException refusal(Mark mark, boolean isLast) {
+    /** The widest pattern that spares the rows known to be no totals: the label, the row's shape, or the row itself. */
+    private String skipPattern(Mark total, Mark last) {
+        List<CsvLine> rows = new ArrayList<>();
+        List<Mark> all = Stream.concat(marks.stream(), Stream.of(last).filter(mark -> mark.label >= 0))
+                .toList();
+        for (int at = 0; at < all.size(); at++) {
+            Mark mark = all.get(at);
+            boolean isTotal = mark == total
+                    || isLabelledBeyondDoubt(new Mark(mark.row, mark.label, total.above))
+                    || addsUp(mark, mark.above, 2)
+                    || addsUp(mark, sectionAbove(all, at), 1)
+                    || (total.above.isEmpty() && mark != last && addsUp(mark, sectionBelow(at, last), 1));
+            if (!isTotal) {
+                rows.add(mark.row);
+            }
+        }
+        String label = total.row.stripped(total.label);
+        String shape = IntStream.range(0, columns)
+                .mapToObj(at -> at == total.label || total.row.stripped(at).isEmpty() ? total.row.stripped(at) : "*")
+                .collect(Collectors.joining("|"));
+        // The firm may also come beyond the marks, or in another file.
+        String wide =
+                LABEL.matcher(label).matches() && !SURE_LABEL.matcher(label).matches() ? shape : label;
+        return Stream.of(wide, shape)
+                .filter(pattern -> rows.stream().noneMatch(row -> layout.isSkipped(row, List.of(pattern))))
+                .findFirst()
+                .orElse(layout.joined(total.row));
+    }
+
+    private CodedException refusal(Mark mark, Mark last) {
         List<String> options = new ArrayList<>();
         if (mark.label >= 0) {
             options.add("such rows with --skip '%s'"
-                    .formatted(mark.row.stripped(mark.label).replace(',', '?')));
+                    .formatted(skipPattern(mark, last).replaceAll("[,']", "?")));
         }
-        if (isLast || layout.isNearTheEnd(mark.row)) {
+        if (mark == last || mark.label < 0 || layout.isNearTheEnd(mark.row)) {
             options.add("all from here on with " + layout.footerOption(mark.row));
         }
         return layout.file()

@@ -22,6 +22,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NumericType;
 
 /** The columns that {@code column=value} folders give to the files below them. */
@@ -91,7 +92,19 @@ final class FolderColumns {
                         .noneMatch(text -> CsvNotation.readings(dates, text).isEmpty())) {
             return Optional.empty();
         }
-        return Optional.of(holdsApart(type, filled) ? type : DataTypes.StringType);
+        boolean keepsAll = holdsApart(type, filled) && filled.stream().noneMatch(text -> isRespelledBy(type, text));
+        return Optional.of(keepsAll ? type : DataTypes.StringType);
+    }
+
+    /** Whether the type writes this number with other places, so that another folder's name may give the same value. */
+    static boolean isRespelledBy(DataType type, String text) {
+        int places = CsvValue.plainPlaces(text);
+        if (places < 0 || !(type instanceof NumericType)) {
+            return false;
+        } else if (type instanceof DecimalType decimal) {
+            return places != decimal.scale();
+        }
+        return type instanceof IntegralType ? places > 0 : places > 1 && text.endsWith("0");
     }
 
     static CodedException misfit(String name, DataType type, String value, Object file) {
