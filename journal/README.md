@@ -1,6 +1,6 @@
 # The journal
 
-Why things are as they are. The bugs that are still open are the [known issues](../docs/known-issues.md).
+Why things are as they are. The bugs that are still open are the [known issues](../README.md#known-issues).
 
 ## Bugs
 
@@ -13,9 +13,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [Two analysts' tasks declined each other's slots for eight minutes](bug-analysts-swap-no-slots.md)
 - [An append stored the account 0042 as 42](bug-append-drops-leading-zeros.md)
+- [A loss of power could erase the record of queries that ran](bug-audit-log-not-synced.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
+- [`backup` copied damage, and `restore` reported a restore that it had not made](bug-backup-and-restore-pass-over-damage.md)
 - [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
+- [`reverse` read a BINARY as text](bug-binary-reversed-as-text.md)
 - [A cell's blocks were joined while another task read them](bug-blocks-joined-under-a-reader.md)
 - [A query failed because executors came to its gateway](bug-bound-for-a-part-of-the-cluster.md)
 - [The bounds on computed values refused or broke queries that Spark answers](bug-bounds-refuse-ordinary-queries.md)
@@ -35,11 +38,20 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
 - [A cancelled task cost an executor its shards](bug-cancelled-task-abandons-runtime.md)
 - [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
+- [A filter on a local time lost rows where the clocks change](bug-cast-time-compared-uncast.md)
 - [A single cell joined on the wrong column of a window](bug-cell-reads-wrong-column.md)
+- [One loss could exhaust a single cell whose second fetch was still under way](bug-cell-started-beside-its-fetch.md)
+- [The command line refused `WITH ... INSERT`](bug-change-after-with-refused.md)
+- [A join lost rows if a Java function gave another key each time](bug-changing-function-is-believed.md)
+- [Two changing queries could be taken for equal](bug-changing-queries-taken-for-equal.md)
 - [A night's check ran a job that nothing could stop](bug-check-runs-a-job.md)
 - [A query with to_date('yesterday') got a copy of another's result](bug-clock-query-is-copied.md)
 - [A closed peer endpoint still answered](bug-closed-peer-still-answers.md)
+- [`cluster up` hid the loads of the embedded store](bug-cluster-up-hides-embedded-store.md)
+- [Two coordinators started without the third's acknowledged loads](bug-cold-start-forgets-loads.md)
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
+- [A colon in a result's name failed its query at a URL](bug-colon-in-result-name.md)
+- [A comment became a part of a variable](bug-comment-becomes-part-of-variable.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
 - [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
 - [A constant was taken for the key of a grouping](bug-constant-taken-for-a-key.md)
@@ -47,12 +59,26 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two kinds of constant escaped the bounds, and crashed a gateway](bug-constants-escape-the-bounds.md)
 - [A node did not notice that the cluster file had changed the coordinators](bug-coordinators-change-unnoticed.md)
 - [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](bug-correlated-limit-judged-before-simplifying.md)
+- [Five forms of correlated subquery ended in INTERNAL_ERROR](bug-correlated-subqueries-fail-internally.md)
 - [One flipped bit in a layout's file changed the answer](bug-corrupt-layout-file.md)
 - [The counts for a bound could outlast the query by hours](bug-counting-never-ends.md)
 - [The counts for an estimate made long texts for rows that a join drops](bug-counting-repeats-text.md)
+- [`CREATE` dropped lengths and a default collation in silence](bug-create-drops-lengths-and-collation.md)
 - [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
+- [Appends merged folders, and stored amounts as text](bug-csv-appends-change-values.md)
+- [The first rows of a CSV file were taken for its title or its header](bug-csv-first-rows-lost.md)
 - [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
+- [A row of identifiers, and a table of dates, were left out](bug-csv-identifiers-and-dated-rows-lost.md)
 - [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
+- [One file's notation changed another's amounts and dates](bug-csv-notation-crosses-files.md)
+- [Plain CSV files were refused](bug-csv-plain-files-refused.md)
+- [Two stray quotes swallowed the rows between them](bug-csv-quotes-misread.md)
+- [The option that a refusal named dropped payments](bug-csv-skip-drops-payments.md)
+- [Totals on top, above a footnote or in another language loaded as rows](bug-csv-totals-elsewhere-loaded.md)
+- [Totals were loaded as rows, and rows were dropped as totals](bug-csv-totals-loaded-or-rows-dropped.md)
+- [Ordinary days were refused, and absurd files were not](bug-csv-untrue-refusals-and-no-limits.md)
+- [Amounts and dates still became text](bug-csv-values-still-become-text.md)
+- [12:00 BST was saved ten hours early](bug-csv-zone-names-shift-times.md)
 - [Functions read beyond a cut character](bug-cut-characters.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
@@ -65,13 +91,17 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
 - [A filter on a date skipped rows in some machines' time zones](bug-date-filter-depends-on-zone.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
+- [A date parameter in October 1582 changed](bug-date-parameter-changes.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
+- [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
+- [Removing drained workers left blocks with one copy](bug-drained-machines-count-again.md)
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
 - [A stock client's single cell could be fetched any number of times](bug-early-planned-cell-unbounded.md)
 - [A change of the file tree could be acknowledged before it was journalled](bug-edit-acknowledged-unjournalled.md)
 - [A pad with an empty filler was refused as too large](bug-empty-pad-refused.md)
+- [One session's artifact failed the queries of all](bug-ended-sessions-artifact-fails-all.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
 - [Some errors in a group that a join drops were not left to Spark](bug-errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](bug-estimate-told-to-nobody.md)
@@ -84,14 +114,18 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join that was left to Spark after an error met that error again in a night](bug-fallback-was-reduced.md)
 - [Two files of a night were taken for one query](bug-file-names-collide.md)
 - [Files of a folder were left out of a load in silence, or loaded many times](bug-files-left-out-of-a-folder.md)
+- [An aggregate failed on a row that its FILTER drops](bug-filter-does-not-guard-aggregate.md)
 - [A filter failed over a table with wide decimals](bug-filter-fails-over-decimal-arrays.md)
+- [A filter took rows out of a collated partition](bug-filter-splits-collated-partition.md)
 - [Under a covering query, a scan reported too few filtered rows](bug-filtered-rows-under-a-cover.md)
 - [A join read rows that had been deleted from a Delta table](bug-filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
 - [A query's first estimate covered only some of its joins](bug-first-estimate.md)
 - [Wrong answers that later releases of Spark have fixed](bug-fixed-in-later-sparks.md)
 - [93 queries waited for ever for covering queries that nobody ran](bug-followed-cover-never-ends.md)
+- [`expire` deleted versions that it was told to keep](bug-fraction-cut-to-whole-number.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
+- [A disk that had been full left a NameNode without images](bug-full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
@@ -102,8 +136,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A heap that had room could be reported as full](bug-heap-with-room-looks-full.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
+- [`IDENTIFIER('element_at')` still read the last element for a NULL index](bug-identifier-hides-null-index.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
 - [IN (subquery) was false where it should be NULL](bug-in-subquery-loses-null.md)
+- [A night did not pin an incremental read of Iceberg](bug-incremental-read-not-pinned.md)
 - [One flipped bit in an input's footer loaded the wrong number of rows](bug-input-footer-miscounts-rows.md)
 - [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
@@ -112,6 +148,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join whose key read two earlier tables became a Cartesian product](bug-key-from-two-tables.md)
 - [A killed night went on saying that it ran](bug-killed-night-says-running.md)
 - [With Kryo, every query failed](bug-kryo-fails-every-query.md)
+- [Iceberg's readers misread old rows after a decimal's scale had grown](bug-larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
 - [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
 - [Nobody replaced a frozen gateway while the leading master's supervisor was frozen](bug-leading-master-without-supervisor.md)
@@ -123,19 +160,24 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The check of local rows refused honest slices, and passed offsets that run backwards](bug-local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](bug-local-rows-read-memory.md)
 - [Spark rounds or loses long decimals as it negates or casts them](bug-long-decimals-rounded.md)
+- [A long error reset a stock client's stream](bug-long-error-looks-like-lost-gateway.md)
 - [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
+- [Survivors were fetched outside any budget](bug-looked-up-rows-pass-estimate.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
 - [A store that was copied without its dot files answered wrongly after damage](bug-lost-checksum-files.md)
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
+- [A lost manifest was taken for the end of the history](bug-lost-manifest.md)
 - [A change of master during a release stranded executors, and queries hung](bug-lost-release-strands-executors.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
 - [A join's RDD had no reserve after a typed `map`](bug-mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
+- [The migration recorded a damaged copy's checksum for good](bug-migration-trusts-one-copy.md)
 - [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
+- [A correlated subquery confused equal values inside a map, struct or array](bug-nested-spellings-confused.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
 - [A night gave up while the gateway was busy with the night's own queries](bug-night-gives-up-behind-own-queries.md)
@@ -152,6 +194,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A resumed night swept away another command's draft, which was then published in part](bug-night-sweeps-live-draft.md)
 - [A night's pin on its version lapsed after a day](bug-nights-pin-lapses.md)
 - [A layout could be too large to build again after one loss](bug-no-room-to-rebuild.md)
+- [A NULL index read an array's last element](bug-null-index-reads-last-element.md)
+- [An old backup that was restored under a running process gained no checksums](bug-old-backup-never-sealed.md)
 - [A flipped bit in the statistics of a file without checksums lost rows](bug-old-statistics-skip-rows.md)
 - [A join lost rows if one column was two of its keys, under two names](bug-one-column-two-keys.md)
 - [Rows that cannot be computed again kept one copy beside a living peer](bug-one-copy-beside-a-living-peer.md)
@@ -162,10 +206,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
 - [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
 - [A test's oracle failed if one stage ended before another](bug-oracle-depends-on-stage-order.md)
+- [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](bug-ordered-listagg-fails.md)
 - [A night that ran out of memory said that it was interrupted](bug-out-of-memory-says-interrupted.md)
+- [A site's own Spark lacked the fixes of parameters and variables](bug-own-spark-lacks-parser-fixes.md)
 - [Padding kept a request out of the audit log](bug-padded-request.md)
 - [Spark's pages took up to twice the heap that it counted](bug-pages-take-more-than-counted.md)
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
+- [A parameter's text was read as a variable](bug-parameter-read-as-variable.md)
+- [Durations in different units were mixed in one column](bug-parquet-durations-mix-units.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
 - [The test of the planning limit failed on a fast machine](bug-parsing-test-finishes-in-time.md)
@@ -175,6 +223,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Three pins gave other rows than Spark reads](bug-pins-of-other-rows.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [PIVOT ignored collations, and counted an empty cell as NULL](bug-pivot-cells.md)
+- [A view of a pivot had one version's columns and another's rows](bug-pivot-view-mixes-versions.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
 - [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
 - [Five or more positional parameters got each other's values](bug-positional-parameters-mixed-up.md)
@@ -188,26 +237,35 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
+- [A frame of months or days had the wrong rows](bug-range-frame-never-moves-back.md)
+- [A RANGE frame's offset was rounded to the key's type](bug-range-offset-rounded.md)
+- [The parts of `randomSplit` over a join's RDD could overlap](bug-rdd-random-split-overlaps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
+- [A block that was closed by a recovery did not survive a loss of power](bug-recovered-close-is-not-synced.md)
 - [A reduced query got a bound in place of its exact estimate](bug-reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
 - [After a loss, mappers fetched survivors outside the estimate](bug-remapped-survivors-outside-estimate.md)
+- [A DataFrame's temporary view kept a stored view's old definition](bug-remembered-view-keeps-old-definition.md)
 - [The status let a worker's disk go before any of its blocks was copied](bug-removed-worker-not-yet-missed.md)
 - [The steps for removing a worker could change the coordinators](bug-removing-a-worker-moves-coordinators.md)
 - [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
+- [A damaged copy was deleted on the strength of two unread ones](bug-repair-trusts-unread-copies.md)
+- [A load was acknowledged, and its version did not exist](bug-repeated-rename-is-acknowledged-unsaved.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
 - [A stock client's request hung at a gateway that was cut off from the cluster](bug-request-hangs-at-cut-off-gateway.md)
 - [A request could spin for ever before it had become a query](bug-request-plans-without-a-limit.md)
 - [A reduced query ran a second time behind its estimate](bug-rerun-outgrows-estimate.md)
+- [A data file that was put back was not verified again](bug-restored-file-not-verified.md)
 - [A result was deleted as another's drafts](bug-result-deleted-as-drafts.md)
 - [The folders above a result were not synced](bug-result-folders-not-synced.md)
 - [A resumed night published one result inside another](bug-results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](bug-resumed-night-keeps-foreign-results.md)
 - [A revoked user's sessions counted against a new user of that name](bug-revoked-sessions-count-against-namesake.md)
 - [A ring's window was an hour off when the clocks changed](bug-ring-window-at-clock-change.md)
+- [`rings()` rounded wide decimals](bug-rings-round-wide-amounts.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](bug-rollup-totals.md)
@@ -216,6 +274,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](bug-second-copy-outside-estimate.md)
+- [Sessions were not merged when grouped by their fields](bug-session-fields-not-merged.md)
+- [A session's Parquet settings changed stored values](bug-session-settings-change-stored-values.md)
+- [A session window was taken for an ordinary key](bug-session-window-taken-for-a-key.md)
+- [Two dashes cut a setting's value, or hid the next statement](bug-set-value-cut-at-dashes.md)
 - [A job over a query's RDD ran the join without the session's settings](bug-settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](bug-shared-choices-break-good-queries.md)
 - [A self-join of text files lost rows](bug-shared-text-scan-drops-rows.md)
@@ -237,6 +299,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Sound Parquet files from DuckDB and pyarrow were refused](bug-sound-parquet-refused.md)
 - [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](bug-sparks-unsafe-optimisations.md)
 - [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
+- [A load into a restored store could not be read](bug-stale-checksum-of-given-up-manifest.md)
+- [An `UPDATE` or a `MERGE` that named `_version` failed](bug-statement-names-hidden-column.md)
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
 - [A cancelled task's stop arrived late, and could cost its executor](bug-stop-arrives-late.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
@@ -245,6 +309,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
 - [A correlated subquery beside a union failed with "key not found"](bug-subquery-and-union.md)
 - [A join in a single cell's subquery passed the first estimate](bug-subquery-of-a-cell-outgrows-estimate.md)
+- [`cluster up` left the embedded store's pins and results behind](bug-takeover-drops-pins-and-results.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
@@ -255,8 +320,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
 - [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
+- [A night that ended released the version of another night](bug-two-nights-share-a-pin.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
 - [A join mixed two readings of an RDD, and lost rows](bug-two-readings-of-an-rdd.md)
+- [Two outdated copies with different stamps were not both replaced](bug-two-stamps-never-mended.md)
 - [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
 - [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
@@ -266,7 +333,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
+- [The variance of huge values was NaN](bug-variance-overflows-to-nan.md)
 - [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
+- [A chain of computed columns took exponential time](bug-vector-columns-computed-again.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
 - [`cluster status --wait` succeeded on a cluster that was not whole](bug-wait-succeeds-when-not-whole.md)
 - [A cluster was called whole just after a machine had left `storage`](bug-whole-before-retired-storage-is-missed.md)
@@ -276,6 +345,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)
 - [The store told Spark that wide tables were small](bug-wide-tables-in-sparks-joins.md)
+- [A sound file with a wrong `.crc` was refused in a read-only store](bug-wrong-crc-in-read-only-store.md)
 - [A self-join over XML with one bad value lost rows](bug-xml-self-join.md)
 
 ## Design decisions, measurements and checks
@@ -322,6 +392,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Does a gateway leak?](gateway-memory.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
+- [Two bugs around HDFS that stay open](hdfs-bugs-left-open.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
@@ -381,6 +452,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Stages, and a root operator that reduces when it runs](stages.md)
 - [Gateways that stall, crash, or never start](stalls-and-crashes.md)
 - [Standing on Spark](standing-on-spark.md)
+- [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
 - [Storing the layout](storing-the-layout.md)
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
