@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Named.named;
 
 import com.google.common.collect.Lists;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,6 +198,18 @@ class ActionsTest {
                     .sorted(Comparator.reverseOrder())
                     .toList()
                     .equals(partition));
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "rdd-random-split-overlaps", failsWith = "in the order of their arrival")
+    void soDoesOneAboveAShuffleOfSparks() {
+        var grouped = spark.sql("SELECT DISTINCT hash(a.id) FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
+        var hashes = grouped.javaRDD().map(row -> row.getInt(0));
+        for (var partition : hashes.randomSplit(new double[] {1}, 7)[0].glom().collect()) {
+            assertTrue(
+                    partition.stream().sorted().toList().equals(partition),
+                    "Rows are drawn in the order of their arrival");
         }
     }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.core.error.CodedException;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.AnalysisException;
@@ -88,6 +89,14 @@ class ValidQueriesTest {
             """)
     void aDivisionThatAFilterGuards(String values, String reworded) {
         assertSameRows("SELECT %s FROM transfers", values, reworded);
+    }
+
+    @Test
+    @KnownIssue(name = "filter-with-subquery-does-not-guard", failsWith = "DIVIDE_BY_ZERO")
+    void aDivisionThatAFilterWithASubqueryGuards() {
+        assertDoesNotThrow(() -> aDivisionThatAFilterGuards(
+                "sum(DISTINCT 100 DIV dst) FILTER (WHERE dst > (SELECT min(src) FROM transfers))",
+                "sum(DISTINCT 100 DIV nullif(dst, 0))"));
     }
 
     @ParameterizedTest
