@@ -136,7 +136,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A heap that had room could be reported as full](bug-heap-with-room-looks-full.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
-- [`IDENTIFIER('element_at')` still read the last element for a NULL index](bug-identifier-hides-null-index.md)
+- [A NULL index read the last element through IDENTIFIER](bug-identifier-call-reads-last-element.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
 - [IN (subquery) was false where it should be NULL](bug-in-subquery-loses-null.md)
 - [A night did not pin an incremental read of Iceberg](bug-incremental-read-not-pinned.md)
@@ -177,7 +177,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The migration recorded a damaged copy's checksum for good](bug-migration-trusts-one-copy.md)
 - [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
-- [A correlated subquery confused equal values inside a map, struct or array](bug-nested-spellings-confused.md)
+- [A correlated subquery confused spellings within nested values](bug-nested-outer-spellings.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
 - [A night gave up while the gateway was busy with the night's own queries](bug-night-gives-up-behind-own-queries.md)
@@ -238,7 +238,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [A frame of months or days had the wrong rows](bug-range-frame-never-moves-back.md)
-- [A RANGE frame's offset was rounded to the key's type](bug-range-offset-rounded.md)
+- [A RANGE offset was rounded to the type of the key](bug-range-offset-rounded.md)
 - [The parts of `randomSplit` over a join's RDD could overlap](bug-rdd-random-split-overlaps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)

@@ -1,13 +1,14 @@
 # Sessions were not merged when grouped by their fields
 
-**Found by.** An independent tester who read [the fix for sessions](bug-session-window-taken-for-a-key.md).
+**Found by.** An independent tester.
 
-**How it showed.** Three rows a minute apart gave three sessions under `GROUP BY w.start, w.end` or `count(DISTINCT w)`, and one under `GROUP BY w`.
+**How it showed.** `GROUP BY w.start, w.end` and `count(DISTINCT session_window(...))` gave three sessions for three rows a minute apart, where `GROUP BY w` gave one.
 
-**Cause.** `MergeSessionsFirst`, like Spark, looked only for the bare session among the keys.
+**Cause.** Like Spark, `MergeSessionsFirst` merged the spans only if the whole span was a key.
 
-**Fix.** It also merges for a key that is computed from the session alone, and for the argument of a DISTINCT aggregate.
+**Fix.** It merges them below any `GROUP BY` or `DISTINCT` that reads a span, within the groups of the other keys. It refuses a grouping that defines no sessions:
+one by a column that was computed from a span earlier, one whose key mixes a span with other columns, and one that reads two spans of which neither is a key.
 
-**Test.** `SessionWindowsTest.aFieldOfTheSessionOrADistinctCountGroupsByItToo`.
+**Test.** `SessionWindowsTest`.
 
-**Cost.** Those queries now sort their rows, as other queries of sessions do. A field that an inner SELECT takes before any grouping is still that of the row's own span, since no keys are known there.
+**Cost.** Those groupings ran before, on each row's own span. So did `ROLLUP (w.start)`, whose key Spark computes earlier. An aggregate over a span now sorts its rows.

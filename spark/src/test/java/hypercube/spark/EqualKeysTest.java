@@ -73,6 +73,13 @@ class EqualKeysTest {
             10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(s.zero)))) FROM (SELECT struct(zero) AS s FROM t)
             7;   SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[0])))) FROM (SELECT if(id < 2, array(zero), NULL) AS p FROM t)
             10;  SELECT sum(n) FROM (SELECT (SELECT count(*) FROM range(9) r WHERE r.id < length(string(zero))) AS n FROM t)
+            227; SELECT sum((SELECT count(*) FROM range(100) r WHERE r.id < ascii(p[1]))) FROM (SELECT map(1, holder) AS p FROM t)
+            227; SELECT sum((SELECT count(*) FROM range(100) r WHERE r.id < ascii(p['aNN'][0]))) FROM (SELECT map(holder, array(holder)) AS p FROM t)
+            227; SELECT sum(n) FROM (SELECT id AS k, map(id, holder) AS p FROM t), LATERAL (SELECT count(*) AS n FROM range(100) r WHERE r.id < ascii(p[k]))
+            9;   SELECT sum((SELECT count(*) FROM t u WHERE u.holder = p[1])) FROM (SELECT map(1, holder) AS p FROM t)
+            10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p.zero)))) FROM (SELECT struct(zero) AS p FROM t)
+            10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[0])))) FROM (SELECT array(float(zero)) AS p FROM t)
+            10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[1])))) FROM (SELECT map(1, zero) AS p FROM t)
             """)
     void aSubqueryReadsTheSpellingOfItsOwnRow(String row, String query) {
         assertEverywhere(row, query);

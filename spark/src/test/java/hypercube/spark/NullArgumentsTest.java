@@ -57,6 +57,8 @@ class NullArgumentsTest {
             NULL;     WITH w AS (SELECT (SELECT max(element_at(array(1, 2), risk)) FROM t) AS level) SELECT * FROM w
             1;        SELECT count(*) OVER w FROM (SELECT risk FROM t UNION ALL SELECT 2) WINDOW w AS (PARTITION BY element_at(array(1, 2), risk)) LIMIT 1
             NULL;     SELECT level_of(risk) FROM t
+            NULL;     SELECT IDENTIFIER('element_at')(array(1, 2), risk) FROM t
+            [NULL];   SELECT array(IDENTIFIER('element' || '_at')(array(1, 2), risk)) FROM t
             2 | NULL; VALUES (array(1, 2)[0 + 1], element_at(array(1, 2), int(NULL)))
             NULL;     SELECT levenshtein('kitten', 'sitting', int(NULL))
             b | NULL; SELECT map(0, 'b')[id], element_at(map(0, 'b'), risk) FROM t

@@ -2,16 +2,20 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query over sessions gives what it gives over a table of those sessions. */
@@ -29,6 +33,8 @@ class SessionWindowsTest {
     private static final String BURSTS = """
             SELECT src, named_struct('start', min(ts), 'end', max(ts) + INTERVAL 10 MINUTE) AS span, count(*) AS n
             FROM t GROUP BY src, burst""";
+
+    private static final String SPANS = "WITH spans AS (SELECT src, session_window(ts, '10 minutes') AS span FROM t) ";
 
     private static SparkSession reduced;
     private static SparkSession mended;
@@ -83,10 +89,38 @@ class SessionWindowsTest {
 
     @Test
     void groupsSpansThatWereSelectedEarlier() {
-        var spans = "WITH spans AS (SELECT src, session_window(ts, '10 minutes') AS span FROM t) ";
-        assertEverywhere(rows(mended, BURSTS), spans + "SELECT src, span, count(*) FROM spans GROUP BY src, span");
+        assertEverywhere(rows(mended, BURSTS), SPANS + "SELECT src, span, count(*) FROM spans GROUP BY src, span");
         assertEverywhere(
-                rows(mended, "SELECT src, span FROM (%s)".formatted(BURSTS)), spans + "SELECT DISTINCT * FROM spans");
+                rows(mended, "SELECT src, span FROM (%s)".formatted(BURSTS)), SPANS + "SELECT DISTINCT * FROM spans");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT src, session_window(ts, '10 minutes').start, count(*) FROM t GROUP BY ALL; SELECT src, span.start, n FROM s
+            SELECT src, span.end, count(*) FROM spans GROUP BY src, span.start, span.end;     SELECT src, span.end, n FROM s
+            SELECT DISTINCT src, span.start, span.end FROM spans;                             SELECT src, span.* FROM s
+            SELECT DISTINCT src, span, span.end FROM spans;                                   SELECT src, span, span.end FROM s
+            SELECT count(DISTINCT e) FROM (SELECT DISTINCT src, span.end AS e FROM spans);    SELECT count(DISTINCT span.end) FROM s
+            SELECT src, count(DISTINCT span) FROM spans GROUP BY src;                         SELECT src, count(*) FROM s GROUP BY src
+            SELECT src, max(span.end - span.start) FROM spans GROUP BY src;                   SELECT src, max(span.end - span.start) FROM s GROUP BY src
+            SELECT count(DISTINCT span) FROM spans GROUP BY ROLLUP (src);                     SELECT 2 FROM range(21)
+            SELECT count(DISTINCT session_window(ts, '10 minutes')) FROM t;                   SELECT 2
+            """)
+    void aGroupingSeesWholeSessionsHoweverItReadsThem(String query, String overSessions) {
+        assertEverywhere(rows(mended, "WITH s AS (%s) %s".formatted(BURSTS, overSessions)), SPANS + query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM (SELECT span.start AS began FROM spans) GROUP BY began",
+                "SELECT count(DISTINCT began) FROM (SELECT span.start AS began FROM spans)",
+                "SELECT count(*) FROM spans GROUP BY ROLLUP (span.start)",
+                "SELECT count(*) FROM spans GROUP BY struct(src, span)"
+            })
+    void refusesAGroupingThatDefinesNoSessions(String query) {
+        var refusal = assertThrows(AnalysisException.class, () -> rows(mended, SPANS + query));
+        assertTrue(refusal.getMessage().contains("Group by the session_window itself"), refusal.getMessage());
     }
 
     @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import hypercube.core.error.CodedException;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
 import java.util.List;
@@ -127,12 +126,6 @@ class ValidQueriesTest {
     void anOffsetThatIsFinerThanItsKey(String key, String frame) {
         var query = "SELECT id, count(*) OVER (ORDER BY %s " + frame + ") FROM transfers";
         assertSameRows(query, key, "CAST(%s AS DECIMAL(13, 3))".formatted(key));
-    }
-
-    @Test
-    void butAFrameBetweenTwoStepsOfItsKeyIsRefused() {
-        var sql = "SELECT count(*) OVER (ORDER BY id RANGE BETWEEN 0.3 FOLLOWING AND 0.7 FOLLOWING) FROM transfers";
-        assertThrows(CodedException.class, () -> sessions.get(0).sql(sql).collect());
     }
 
     @Test

@@ -1,15 +1,14 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.rules.RowBytes
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.PullOutNestedDataOuterRefExpressions
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.PLAN_EXPRESSION
-import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.types._
 
 /**
- * Hands a correlated subquery each collated or floating outer column as plain text or bytes, from which it gets it back.
+ * Hands a correlated subquery each collated or floating outer column as plain text, from which it gets the column back.
  *
  * Spark computes the subquery once for all outer values that are equal, although it may tell 'a' from 'A', or 0.0 from -0.0.
  */
@@ -19,18 +18,28 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
     else {
       lazy val zerosDiffer = SignedZeros.mayShowIn(plan)
       def spelling(column: Attribute): Option[Alias] = {
-        val isFloating = column.dataType == DoubleType || column.dataType == FloatType
-        val plain = if (isFloating && zerosDiffer) StringType else uncollated(column.dataType)
-        val needsBytes = !isFloating && SignedZeros.mayBeIn(column) && zerosDiffer || !isBinaryStable(plain)
-        if (needsBytes) Some(Alias(RowBytes(Seq(column)), column.name)())
-        else Option.when(plain != column.dataType)(Alias(cast(column, plain), column.name)())
+        val plain = asPlainText(column.dataType, zerosDiffer)
+        Option.when(plain != column.dataType)(Alias(cast(column, plain), column.name)())
       }
-      plan.transformUpWithSubqueries {
+      val readsSuchMap = plan.collectFirstWithSubqueries {
+        case node
+            if node.resolved && outerColumns(node)
+              .filter(_.dataType.isInstanceOf[MapType])
+              .exists(spelling(_).nonEmpty) =>
+          ()
+      }.nonEmpty
+      (if (readsSuchMap) withLookUpsOutside(plan) else plan).transformUpWithSubqueries {
         case node @ (_: Filter | _: Project | _: Aggregate | _: Join | _: LateralJoin) if node.resolved =>
           val spellings = AttributeMap(outerColumns(node).flatMap(column => spelling(column).map(column -> _)))
           if (spellings.isEmpty) node else readingSpellings(node, spellings)
       }
     }
+
+  /** Spark cannot join on a map, and hands the subquery the values that it looks up. It does so only for a bare column. */
+  private def withLookUpsOutside(plan: LogicalPlan): LogicalPlan =
+    plan
+      .transformAllExpressionsWithSubqueries { case NullableElements(map) if map.dataType.isInstanceOf[MapType] => map }
+      .transformUpWithSubqueries { case node if node.subqueries.nonEmpty => PullOutNestedDataOuterRefExpressions(node) }
 
   private def outerColumns(node: LogicalPlan): Seq[Attribute] = {
     val subqueries = node.expressions.flatMap(_.collect { case subquery: SubqueryExpression => subquery })
@@ -54,9 +63,7 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
         })
         val rows = subquery.plan.transformAllExpressions {
           case OuterReference(column: Attribute) if spellings.contains(column) =>
-            val spelled = OuterReference(spellings(column).toAttribute)
-            if (spelled.dataType == BinaryType) ValueOfBytes(spelled, column.dataType, column.nullable)
-            else cast(spelled, column.dataType)
+            cast(OuterReference(spellings(column).toAttribute), column.dataType)
         }
         subquery.withNewOuterAttrs(outer).withNewPlan(rows)
       }
@@ -66,10 +73,15 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
   private def cast(value: Expression, to: DataType): Expression =
     Cast(value, to, Some(conf.sessionLocalTimeZone), EvalMode.ANSI)
 
-  private def uncollated(dataType: DataType): DataType = dataType match {
-    case text: StringType if text.collationId != StringType.collationId => StringType
-    case array: ArrayType => array.copy(elementType = uncollated(array.elementType))
-    case StructType(fields) => StructType(fields.map(field => field.copy(dataType = uncollated(field.dataType))))
-    case other => other
+  private def asPlainText(whole: DataType, zerosDiffer: => Boolean): DataType = {
+    def plain(part: DataType): DataType = part match {
+      case text: StringType if text.collationId != StringType.collationId => StringType
+      case DoubleType | FloatType if zerosDiffer => StringType
+      case array: ArrayType => array.copy(elementType = plain(array.elementType))
+      case map: MapType => map.copy(keyType = plain(map.keyType), valueType = plain(map.valueType))
+      case StructType(fields) => StructType(fields.map(field => field.copy(dataType = plain(field.dataType))))
+      case other => other
+    }
+    plain(whole)
   }
 }

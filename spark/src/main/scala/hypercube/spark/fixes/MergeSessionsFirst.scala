@@ -1,9 +1,13 @@
 package hypercube.spark.fixes
 
+import scala.collection.mutable
+
+import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Max}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.util.toPrettySQL
 import org.apache.spark.sql.hypercube.ExpressionInternals.{withNormalFloats, withSortedMaps}
 import org.apache.spark.sql.types.{LongType, Metadata, MetadataBuilder, StructType}
 
@@ -13,23 +17,43 @@ import org.apache.spark.sql.types.{LongType, Metadata, MetadataBuilder, StructTy
  * Spark gives each row its own span, from its time to the end of its gap, and merges the spans only as the aggregate runs.
  * Yet every optimisation takes the span for the key of the row's group.
  */
-private object MergeSessionsFirst extends Rule[LogicalPlan] {
+private object MergeSessionsFirst extends Rule[LogicalPlan] with AliasHelper {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan) || !hasSessions(plan)) plan
     else {
       val spans = new UnmergedSpans(plan)
-      def merging(grouping: UnaryNode, keys: Seq[Expression]): LogicalPlan =
-        grouping.mapChildren(rows =>
-          (keys +: distinctValues(grouping).map(keys ++ _)).view
-            .flatMap(all => spans.among(all, rows).map(withSessions(rows, _, all)))
-            .headOption
-            .getOrElse(rows))
-      RemoveMarks(plan.transformUpWithSubqueries {
-        case aggregate: Aggregate => merging(aggregate, aggregate.groupingExpressions)
-        case distinct: Distinct => merging(distinct, distinct.output)
-        case distinct: Deduplicate => merging(distinct, distinct.keys)
+      plan.foreachWithSubqueries(groupingOf(_).foreach(spans.check))
+      RemoveMarks(plan.transformUpWithSubqueries { case node =>
+        val merged = for {
+          grouping <- groupingOf(node)
+          span <- spans.readBy(grouping).headOption
+        } yield grouping.over(withSessions(grouping.rows, span, grouping.keys))
+        merged.getOrElse(node)
       })
     }
+
+  /** A GROUP BY or a DISTINCT. `over` gives the same operator over other rows. */
+  private final case class Groups(
+      keys: Seq[Expression],
+      results: Seq[Expression],
+      rows: LogicalPlan,
+      over: LogicalPlan => LogicalPlan)
+
+  private def groupingOf(node: LogicalPlan): Option[Groups] = PartialFunction.condOpt(node) {
+    case all: Aggregate =>
+      Groups(all.groupingExpressions, all.aggregateExpressions, all.child, rows => all.copy(child = rows))
+    case Distinct(Project(columns, input))
+        if columns.forall(column => column.deterministic && !SubqueryExpression.hasSubquery(column)) =>
+      Groups(columns.map(trimAliases), Nil, input, rows => Distinct(Project(columns, rows)))
+    case Distinct(input) => Groups(input.output, Nil, input, Distinct(_))
+    case Deduplicate(keys, input) => Groups(keys, Nil, input, Deduplicate(keys, _))
+  }
+
+  private def refuse(value: Expression, reason: String): Nothing = throw new AnalysisException(
+    s"Cannot find the sessions for ${toPrettySQL(value)}, which $reason. " +
+      "Group by the session_window itself in a subquery, and use its sessions outside.",
+    line = None
+  ) {}
 
   /** Spark merges the groups of any key that has the mark, even sessions that are finished or were read from a file. */
   object RemoveMarks extends Rule[LogicalPlan] {
@@ -48,10 +72,6 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
     private def unmarked(column: NamedExpression): Metadata =
       new MetadataBuilder().withMetadata(column.metadata).remove(SessionWindow.marker).build()
   }
-
-  private def distinctValues(grouping: LogicalPlan): Seq[Seq[Expression]] = grouping.expressions.flatMap(_.collect {
-    case call: AggregateExpression if call.isDistinct => call.aggregateFunction.children
-  })
 
   private def hasSessions(plan: LogicalPlan): Boolean = plan.collectFirstWithSubqueries {
     case node if node.expressions.exists(_.exists(isMarked)) => ()
@@ -93,25 +113,63 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] {
   /** Tells the spans that `session_window` makes from sessions that are finished, which have the same mark. */
   private final class UnmergedSpans(query: LogicalPlan) {
     private val definitions = query.collectWithSubqueries { case cte: CTERelationDef => cte.id -> cte.child }.toMap
+    private val readsSpan = mutable.Map.empty[ExprId, Boolean]
 
-    def among(keys: Seq[Expression], rows: LogicalPlan): Option[Attribute] =
-      keys.map(_.references.toSeq).collectFirst { case Seq(key) if isMarked(key) && isSpan(key, rows) => key }
+    /** Those that are keys come first. */
+    def readBy(grouping: Groups): Seq[Attribute] = {
+      val read = (grouping.keys ++ grouping.results).flatMap(_.references)
+      (grouping.keys ++ read)
+        .collect { case column: Attribute if isMarked(column) && isSpan(column, grouping.rows) => column }
+        .distinctBy(_.exprId)
+    }
 
-    private def isSpan(value: Expression, rows: LogicalPlan): Boolean = {
+    /** Refuses a grouping that does not tell which rows may share a session, or that has only the remains of a span. */
+    def check(grouping: Groups): Unit = {
+      val counted = grouping.results.flatMap(_.collect {
+        case call: AggregateExpression if call.isDistinct => call.aggregateFunction
+      })
+      (grouping.keys ++ counted)
+        .flatMap(_.references)
+        .find(isComputedFromSpan(_, grouping.rows))
+        .foreach(refuse(_, "is computed from a session_window before its rows are grouped"))
+      val spans = readBy(grouping)
+      for (span <- spans.headOption if !grouping.keys.exists(_.semanticEquals(span))) {
+        spans.lift(1).foreach(refuse(_, "is a second session_window"))
+        grouping.keys
+          .find(key => key.references.contains(span) && key.references.size > 1)
+          .foreach(refuse(_, "mixes a session_window with other columns"))
+      }
+    }
+
+    private def isSpan(value: Expression, rows: LogicalPlan): Boolean = isDefinedBy(value, rows) {
+      case (made @ Alias(_: CreateNamedStruct, _), _) => isMarked(made)
+      case _ => false
+    }
+
+    private def isComputedFromSpan(value: Expression, rows: LogicalPlan): Boolean =
+      isDefinedBy(value, rows) { (made, input) =>
+        readsSpan.getOrElseUpdate(
+          made.exprId,
+          made.references.exists(column => isSpan(column, input) || isComputedFromSpan(column, input)))
+      }
+
+    /** Follows a column down to the expressions that compute it, and their inputs, but not through a grouping. */
+    private def isDefinedBy(value: Expression, rows: LogicalPlan)(test: (Alias, LogicalPlan) => Boolean): Boolean = {
       val place = rows.output.indexWhere(_.semanticEquals(value))
-      def isSpanAt(source: LogicalPlan) = isSpan(source.output(place), source)
+      def follow(column: Expression, source: LogicalPlan) = isDefinedBy(column, source)(test)
+      def followInto(source: LogicalPlan) = follow(source.output(place), source)
       place >= 0 && (rows match {
         case _: Aggregate | _: Distinct | _: Deduplicate | _: SetOperation => false
         case Project(columns, input) =>
           columns(place) match {
-            case made @ Alias(_: CreateNamedStruct, _) => isMarked(made)
-            case Alias(column, _) => isSpan(column, input)
-            case column => isSpan(column, input)
+            case Alias(column: Attribute, _) => follow(column, input)
+            case made: Alias => test(made, input)
+            case column => follow(column, input)
           }
-        case Expand(projections, _, input) => projections.exists(values => isSpan(values(place), input))
-        case union: Union => union.children.exists(isSpanAt)
-        case reader: CTERelationRef => !reader.recursive && definitions.get(reader.cteId).exists(isSpanAt)
-        case _ => rows.children.exists(isSpan(value, _))
+        case Expand(projections, _, input) => projections.exists(values => follow(values(place), input))
+        case union: Union => union.children.exists(followInto)
+        case reader: CTERelationRef => !reader.recursive && definitions.get(reader.cteId).exists(followInto)
+        case _ => rows.children.exists(follow(value, _))
       })
     }
   }

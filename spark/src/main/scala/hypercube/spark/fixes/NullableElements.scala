@@ -1,6 +1,10 @@
 package hypercube.spark.fixes
 
-import org.apache.spark.sql.catalyst.analysis.{UnresolvedExtractValue, UnresolvedFunction}
+import org.apache.spark.sql.catalyst.analysis.{
+  ExpressionWithUnresolvedIdentifier,
+  UnresolvedExtractValue,
+  UnresolvedFunction
+}
 import org.apache.spark.sql.catalyst.expressions.{Expression, NonNullLiteral, TaggingExpression}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -33,9 +37,23 @@ private object NullableElements {
         plan.resolveExpressions {
           case item @ UnresolvedExtractValue(array, index) if isNeeded(array, index) =>
             item.withNewChildren(Seq(NullableElements(array), index))
-          case call @ ElementAtCall(array, index) if isNeeded(array, index) =>
-            call.copy(arguments = Seq(NullableElements(array), index))
+          case call: UnresolvedFunction => mended(call)
+          case unnamed: ExpressionWithUnresolvedIdentifier if !unnamed.exprBuilder.isInstanceOf[MendOnceNamed] =>
+            unnamed.copy(exprBuilder = MendOnceNamed(unnamed.exprBuilder))
         }
+  }
+
+  private type CallBuilder = (Seq[String], Seq[Expression]) => Expression
+
+  /** Spark learns the name in `IDENTIFIER(name)(...)` and resolves the call with no extension's rule in between. */
+  private final case class MendOnceNamed(build: CallBuilder) extends CallBuilder {
+    override def apply(name: Seq[String], arguments: Seq[Expression]): Expression = mended(build(name, arguments))
+  }
+
+  private def mended(value: Expression): Expression = value match {
+    case call @ ElementAtCall(array, index) if isNeeded(array, index) =>
+      call.copy(arguments = Seq(NullableElements(array), index))
+    case _ => value
   }
 
   private def isNeeded(array: Expression, index: Expression): Boolean =

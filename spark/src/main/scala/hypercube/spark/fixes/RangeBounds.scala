@@ -7,6 +7,9 @@ import org.apache.spark.sql.types._
 /** The values that the ends of a RANGE frame have for each row. */
 private[spark] object RangeBounds {
 
+  /** Stands for a RANGE frame that no key can lie in. It is empty in any partition that [[LimitWindowPartitions]] allows. */
+  val NoRows: SpecifiedWindowFrame = SpecifiedWindowFrame(RowFrame, Literal(-Int.MaxValue), Literal(-Int.MaxValue))
+
   /** The key moved by the offset, as Spark moves it. None unless the key is a timestamp. */
   def ofTimestamp(key: SortOrder, offset: Expression, timeZone: String): Option[Expression] = {
     val distance = if (key.isAscending) offset else UnaryMinus(offset)

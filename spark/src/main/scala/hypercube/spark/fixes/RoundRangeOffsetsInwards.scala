@@ -1,53 +1,60 @@
 package hypercube.spark.fixes
 
+import java.math.RoundingMode.{CEILING, FLOOR}
 import java.math.{BigDecimal, RoundingMode}
 
 import scala.util.Try
 
-import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Window}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.WINDOW
+import org.apache.spark.sql.catalyst.trees.TreePattern.WINDOW_EXPRESSION
 import org.apache.spark.sql.types._
 
 /**
- * Spark casts a RANGE frame's offsets to the key's type, which may round them outwards and so take in more rows. Two keys
- * differ by a whole number of their type's steps, so rounding inwards keeps exactly the rows that were asked for.
+ * Rounds a RANGE offset that is finer than the key towards the inside of the frame, which then has the same rows.
+ *
+ * Spark casts the offset to the key's type, so that `0.5 PRECEDING` over integers ends at the current row.
  */
 private object RoundRangeOffsetsInwards extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
-      plan.transformUpWithSubqueriesAndPruning(_.containsPattern(WINDOW)) {
-        case window: Window if window.resolved =>
-          window.transformExpressionsUp { case frame @ SpecifiedWindowFrame(RangeFrame, _, _) => narrowed(frame) }
+      plan.transformUpWithSubqueriesAndPruning(_.containsPattern(WINDOW_EXPRESSION)) {
+        case node if node.resolved =>
+          node.transformExpressionsUp { case SpecifiedWindowFrame(RangeFrame, lower, upper) =>
+            val frame = SpecifiedWindowFrame(RangeFrame, rounded(lower, CEILING), rounded(upper, FLOOR))
+            // The ends cross if no value of the key's type lies between them.
+            if (frame.resolved) frame else RangeBounds.NoRows
+          }
       }
 
-  private def narrowed(frame: SpecifiedWindowFrame): Expression = {
-    val exact =
-      frame.copy(lower = rounded(frame.lower, RoundingMode.CEILING), upper = rounded(frame.upper, RoundingMode.FLOOR))
-    if (exact.checkInputDataTypes().isFailure) {
-      throw new CodedException(
-        ErrorCode.BAD_SQL,
-        s"No two keys can lie as far apart as ${frame.sql} asks. Widen the frame, or cast the key to a type with more decimal places.")
-    }
-    exact
-  }
-
   private def rounded(bound: Expression, mode: RoundingMode): Expression = bound match {
-    case cast: Cast if cast.getTagValue(Cast.USER_SPECIFIED_CAST).isEmpty =>
-      val steps = for {
-        places <- placesOf(cast.dataType)
-        offset <- Try(new BigDecimal(cast.child.eval().toString.trim)).toOption
-        if offset.stripTrailingZeros.scale > places
-      } yield offset.setScale(places, mode)
-      steps.fold(bound)(offset => cast.copy(child = Literal(offset)))
+    case cast @ Cast(offset, key, _, _) if cast.getTagValue(Cast.USER_SPECIFIED_CAST).isEmpty =>
+      val whole = (key, offset.dataType) match {
+        case (ByteType | ShortType | IntegerType | LongType, _) => number(offset, 0, mode)
+        case (decimal: DecimalType, _) => number(offset, decimal.scale, mode)
+        case (DayTimeIntervalType(_, DayTimeIntervalType.SECOND), _) => None
+        case (_: DayTimeIntervalType, _: DayTimeIntervalType) | (_: YearMonthIntervalType, _: YearMonthIntervalType) =>
+          interval(offset, key, mode)
+        case _ => None
+      }
+      whole.fold(cast)(value => cast.copy(child = Literal(value)))
     case _ => bound
   }
 
-  private def placesOf(key: DataType): Option[Int] = PartialFunction.condOpt(key) {
-    case decimal: DecimalType => decimal.scale
-    case ByteType | ShortType | IntegerType | LongType => 0
+  private def number(offset: Expression, scale: Int, mode: RoundingMode): Option[BigDecimal] =
+    digitsOf(offset).filter(_ => hasFraction(offset.dataType)).filter(_.scale > scale).map(_.setScale(scale, mode))
+
+  private def hasFraction(dataType: DataType): Boolean = PartialFunction.cond(dataType) {
+    case _: DecimalType | DoubleType | FloatType | _: StringType => true
   }
+
+  /** As a number of the key's smallest unit, which is how a cast reads a number. */
+  private def interval(offset: Expression, key: DataType, mode: RoundingMode): Option[BigDecimal] =
+    digitsOf(offset).zip(digitsOf(Cast(Literal(1), key))).map { case (length, unit) => length.divide(unit, 0, mode) }
+
+  /** A double counts as it is written: 0.03D is three hundredths, and not slightly less. */
+  private def digitsOf(constant: Expression): Option[BigDecimal] =
+    Option(constant.eval()).flatMap(value => Try(new BigDecimal(value.toString.trim)).toOption)
 }

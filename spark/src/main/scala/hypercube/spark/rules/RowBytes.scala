@@ -6,7 +6,7 @@ import org.apache.spark.sql.catalyst.expressions.{Expression, UnsafeProjection}
 import org.apache.spark.sql.types.{BinaryType, DataType}
 
 /** The values as Spark stores them in a row. It orders values of any type, and only those that are the same tie. */
-private[spark] final case class RowBytes(children: Seq[Expression]) extends Expression with CodegenFallback {
+private final case class RowBytes(children: Seq[Expression]) extends Expression with CodegenFallback {
   @transient private lazy val projection = UnsafeProjection.create(children)
 
   override def dataType: DataType = BinaryType

@@ -19,6 +19,7 @@ private final class FrameTranslator(order: Seq[SortOrder], input: Seq[Attribute]
   def of(window: WindowExpression): Frame = translate(window).get
 
   private def translate(window: WindowExpression): Option[Frame] = window.windowSpec.frameSpecification match {
+    case RangeBounds.NoRows => None
     case SpecifiedWindowFrame(unit, first, last) => bound(unit, first).zip(bound(unit, last)).map(Frame.tupled)
     case _ => None
   }
