@@ -4,6 +4,7 @@ import contextlib
 import os
 
 import pytest
+
 from conftest import Gateway, running
 from known_issue import known_issue
 

@@ -69,10 +69,15 @@ public record MachineProcesses(MachineFolders folders) {
         throw new IOException("these processes would not die: " + withCommands());
     }
 
-    /** A dying process keeps its ports until its last thread has gone; a dead one may wait long to be reaped. */
-    private static boolean holdsAnything(ProcessHandle process) {
+    /**
+     * A dying process keeps its ports until its last thread has gone; a dead one may wait long to be reaped. After that
+     * its id may be a stranger's, which only the handle can tell.
+     */
+    static boolean holdsAnything(ProcessHandle process) {
         var status = String.join("", read(process.pid(), "status"));
-        return !status.isEmpty() && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+        return process.isAlive()
+                && !status.isEmpty()
+                && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
     }
 
     private Optional<RunningProcess> identify(long pid) {

@@ -1,12 +1,14 @@
 package hypercube.cluster.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.report.RunningProcess;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.MachineFolders;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,5 +33,20 @@ class MachineProcessesTest {
             machine.kill(role -> true);
         }
         assertTrue(command.info().command().isEmpty(), "The command has outlived its daemon");
+    }
+
+    @Test
+    void aStrangerWithADeadDaemonsIdIsNotWaitedFor() throws Exception {
+        Process daemon = new ProcessBuilder("true").start();
+        daemon.waitFor();
+        var stranger = ProcessHandle.current();
+        var dead = (ProcessHandle) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ProcessHandle.class},
+                (handle, method, arguments) ->
+                        method.invoke(method.getName().equals("pid") ? stranger : daemon.toHandle(), arguments));
+
+        assertTrue(MachineProcesses.holdsAnything(stranger));
+        assertFalse(MachineProcesses.holdsAnything(dead));
     }
 }
