@@ -127,6 +127,24 @@ class CsvExactRowsTest {
         assertEquals(rows, rows());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            id;x~1;Rs. 9.50                   ! unit        ! Rs.                 ! [1,9.50]
+            id;x~1;SFr. 9.50                  ! unit        ! SFr.                ! [1,9.50]
+            id;x~1;9,50 руб.                  ! unit        ! руб.                ! [1,9.50]
+            id;x~1;30. Jan 2026               ! date_format ! d. MMM yyyy         ! [1,2026-01-30]
+            id;x~1;Monday, January 5, 2026    ! date_format ! EEEE, MMMM d, yyyy  ! [1,2026-01-05]
+            id;x~1;Jan  5 2026                ! date_format ! MMM ppd yyyy        ! [1,2026-01-05]
+            id;x~1;30.01.2026 10:00 CET       ! types       ! x STRING            ! [1,30.01.2026 10:00 CET]
+            name,city~----,----~Ada,Rome      ! header      ! 1-2                 ! [Ada,Rome]
+            name~Ada~Ben~(2 rows)             ! footer      ! 1                   ! [Ada] [Ben]
+            """)
+    void whatIsNoTextIsNotLoadedAsText(String lines, String option, String value, String rows) {
+        assertFails(MALFORMED_CSV, "--" + option.replace('_', '-'), () -> load(REPLACE, Map.of(), lines));
+        load(REPLACE, Map.of(option, value), lines);
+        assertEquals(rows, rows());
+    }
+
     @Test
     void rowsBelowATitleCanBeGivenNames() {
         String feed = "HDR20260130~1|2|10.50~2|3|4.25";

@@ -185,7 +185,9 @@ final class CsvHeaderFinder {
     private boolean mayBeHeader(int index, CsvLine top, boolean isNext) {
         CsvLine line = lines.get(index);
         int filled = line.filled().size();
-        if (line.filled().equals(top.filled()) || !evidence.hasOnlyNames(line)) {
+        if (isNext && underlines(line, top)) {
+            return true;
+        } else if (line.filled().equals(top.filled()) || !evidence.hasOnlyNames(line)) {
             return false;
         } else if (filled > 1 && (evidence.isKnown(line) || evidence.hasOnlyNamesAboveValues(line, below(index)))) {
             return true;
@@ -194,6 +196,13 @@ final class CsvHeaderFinder {
         return isNext
                 ? mostlyUsual && evidence.usualNames(top) == 0 && !evidence.isKnown(top) && !isAllInLowerCase(index - 1)
                 : filled > 1 && (mostlyUsual || evidence.hasWordAboveValues(line, below(index)));
+    }
+
+    /** Database shells put a run of dashes under each name. */
+    private static boolean underlines(CsvLine line, CsvLine names) {
+        return line.filled().size() == names.filled().size()
+                && line.filled().stream().allMatch(text -> text.matches("-+"))
+                && line.filled().stream().anyMatch(text -> text.length() > 2);
     }
 
     /** As with {@code kind} above {@code text} and {@code image}, where no line stands out as a title or as names. */

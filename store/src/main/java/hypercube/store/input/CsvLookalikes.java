@@ -1,8 +1,10 @@
 package hypercube.store.input;
 
+import java.time.Month;
 import java.util.Currency;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Knows the texts that are meant as numbers or dates, although no notation reads them without an option. */
 final class CsvLookalikes {
@@ -13,12 +15,17 @@ final class CsvLookalikes {
                             .map(Currency::getCurrencyCode)
                             .collect(Collectors.joining(
                                     "|",
-                                    "(?:[A-Z]{0,2}\\p{Sc}|\\b(?:kr\\.?|Fr\\.|zł|Kč|Ft)|\\b(?=[A-Z]{3}\\b)(?:",
+                                    "(?:[A-Z]{0,2}\\p{Sc}|\\b(?:kr\\.?|S?Fr\\.|Rs\\.|zł|Kč|Ft)|руб\\.?|\\b(?=[A-Z]{3}\\b)(?:",
                                     "))")),
                     "-?\\d[\\d.,'\\h]{0,40}"));
     private static final Pattern WITH_SIDE = Pattern.compile("\\d[\\d.,'\\h]*[.,]\\d\\d\\h?(?:[CD][Rr]?|[SH])");
+    private static final String MONTH = Stream.of(Month.values())
+            .map(month -> month + "|" + month.name().substring(0, 3))
+            .collect(Collectors.joining("|", "(?i:", ")"));
     private static final Pattern LIKE_A_DATE = Pattern.compile(
-            "(?:\\d\\d?(?:/\\d\\d?/|[- ]\\p{L}{3}[- ])\\d\\d(?:\\d\\d)?|[0-3]\\d\\.[01]\\d\\.\\d\\d)(?: .*)?");
+            "(?:\\d\\d?(?:/\\d\\d?/|[- ]\\p{L}{3}[- ])\\d\\d(?:\\d\\d)?|[0-3]\\d\\.[01]\\d\\.\\d\\d)(?: .*)?"
+                    + "|(?:\\p{L}+, )?(?:\\d\\d?\\.? %1$s |%1$s +\\d\\d?,? |[0-3]\\d\\.[01]\\d\\.)".formatted(MONTH)
+                    + "(?:19|20)\\d\\d(?: +\\d\\d?:\\d\\d\\S*(?: \\p{Lu}{2,4})?)?");
 
     private CsvLookalikes() {}
 

@@ -111,6 +111,15 @@ final class CsvSurvey implements Serializable {
     /** Decides where the whole file's rows end, and reports all that is left out below the header. */
     void finish(Consumer<String> notes) {
         CsvFile file = layout.file();
+        if (held != null
+                && layout.header().width() == 1
+                && file.options().footerLines().isEmpty()
+                && held.stripped(0).matches("\\(\\d+ rows?\\)")) {
+            throw file.malformed(
+                    held.number(),
+                    "this may be a count of the rows. Leave it out with %s, or give --footer 0 to load it"
+                            .formatted(layout.footerOption(held)));
+        }
         boolean mayDropTotal = file.options().footerLines().isEmpty() || footerHasBlankLines;
         if (held != null && totals.endsWithTotal(held, mayDropTotal)) {
             notes.accept("%s: left out the total, from line %d on. --footer 0 keeps every row."
