@@ -3,6 +3,7 @@ package org.apache.hadoop.hdfs.server.blockmanagement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -85,7 +86,12 @@ public final class DamagedReplicaRemover implements ServicePlugin {
             return Optional.empty();
         }
         var datanodes = blocks.getDatanodeManager();
-        if (block.numNodes() < datanodes.getNumLiveDataNodes()) {
+        // HDFS mends the block by itself if it has a place for another copy. A drained DataNode is none.
+        Set<DatanodeDescriptor> others = datanodes.getDatanodes();
+        for (DatanodeStorageInfo storage : blocks.getStorages(block)) {
+            others.remove(storage.getDatanodeDescriptor());
+        }
+        if (others.stream().anyMatch(other -> other.isAlive() && other.isInService())) {
             return Optional.empty();
         }
         DatanodeDescriptor damaged = null;

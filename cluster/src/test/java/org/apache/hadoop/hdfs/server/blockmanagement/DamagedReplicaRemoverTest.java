@@ -93,6 +93,22 @@ class DamagedReplicaRemoverTest {
         }
     }
 
+    @Test
+    void aDrainedDataNodeHoldsNoRepairBack() throws Exception {
+        try (var client = client()) {
+            var block = writeThreeCopies(client);
+            startDataNode(3);
+            InProcessHdfs.awaitReports(namenode, 4, PATIENCE);
+            var known = namenode.getNamesystem().getBlockManager().getDatanodeManager();
+            known.getDatanode(datanodes.get(3).getDatanodeUuid()).setDecommissioned();
+            Files.write(copy(0, block.getBlockName()), new byte[bytes.length]);
+            reportCopies(client, block, 1);
+
+            await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
+            assertArrayEquals(bytes, Files.readAllBytes(copy(0, block.getBlockName())));
+        }
+    }
+
     /** Each copy is damaged in another place, so between them they still have every byte. */
     @Test
     void noCopyIsDeletedIfTheLastGoodOneIsDamagedToo() throws Exception {
@@ -230,15 +246,18 @@ class DamagedReplicaRemoverTest {
     private void startServers() throws IOException {
         namenode = new NameNode(settings());
         for (int i = 0; i < 3; i++) {
-            var settings = settings();
-            settings.set(
-                    "fs.defaultFS",
-                    "hdfs://127.0.0.1:" + namenode.getNameNodeAddress().getPort());
-            settings.set(
-                    "dfs.datanode.data.dir",
-                    folder.resolve("datanode" + i).toUri().toString());
-            datanodes.add(DataNode.createDataNode(null, settings));
+            startDataNode(i);
         }
+    }
+
+    private void startDataNode(int i) throws IOException {
+        var settings = settings();
+        settings.set(
+                "fs.defaultFS",
+                "hdfs://127.0.0.1:" + namenode.getNameNodeAddress().getPort());
+        settings.set(
+                "dfs.datanode.data.dir", folder.resolve("datanode" + i).toUri().toString());
+        datanodes.add(DataNode.createDataNode(null, settings));
     }
 
     private void start() throws Exception {
