@@ -124,7 +124,7 @@ class BadInputTest {
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= 1;
         Files.write(file, bytes);
-        assertThrows(SparkException.class, () -> it.rows("SELECT * FROM t"));
+        assertFails(ErrorCode.CORRUPT_STORE, "damaged", () -> it.rows("SELECT * FROM t"));
         Files.delete(file);
         assertFails(ErrorCode.CORRUPT_STORE, "damaged or lost", () -> it.rows("SELECT * FROM t"));
     }

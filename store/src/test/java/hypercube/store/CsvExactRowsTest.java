@@ -7,7 +7,9 @@ import static hypercube.store.LoadSpec.Mode.APPEND;
 import static hypercube.store.LoadSpec.Mode.REPLACE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import hypercube.core.error.CodedException;
 import hypercube.store.input.CsvOptions;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,8 @@ import scala.jdk.javaapi.CollectionConverters;
 /** A load holds exactly the rows of its CSV files, or is refused with an option that makes it so. A tilde ends a line. */
 @Tag("slow")
 class CsvExactRowsTest {
+    private static final String MISREAD = "The file was misread";
+
     private Fixture it;
 
     @BeforeEach
@@ -318,6 +322,56 @@ class CsvExactRowsTest {
                     Files.createDirectories(root.resolve("part=" + value)).resolve("a.csv"), "id\n1\n");
         }
         return root;
+    }
+
+    @Test
+    @KnownIssue(name = "csv-round-total-under-unknown-label", failsWith = MISREAD)
+    void aRoundTotalWithAnUnknownLabelIsNoRow() {
+        assertExactOrRefused("[a,10] [b,20] [c,30]", "payee,amount~a,10~b,20~c,30~Razem,60");
+    }
+
+    @Test
+    @KnownIssue(name = "csv-row-names-shift-columns", failsWith = MISREAD)
+    void rowNamesShiftNoColumn() {
+        assertExactOrRefused("[1,7,null] [2,8,null]", "\"id\",\"memo\"~\"1\",7,~\"2\",8,");
+    }
+
+    @Test
+    @KnownIssue(name = "csv-doubled-carriage-return", failsWith = MISREAD)
+    void aDoubledCarriageReturnAddsNoRow() {
+        assertExactOrRefused("[1] [2]", "id\r\r~1\r\r~2\r\r~");
+    }
+
+    @Test
+    @KnownIssue(name = "csv-spellings-become-text", failsWith = MISREAD)
+    void aWholeAmountWithADashIsNoText() {
+        assertExactOrRefused("[1,9] [2,100]", "id;amount~1;9,-~2;100,-");
+    }
+
+    @Test
+    @KnownIssue(name = "parquet-append-merges-folders", failsWith = "The folders were merged")
+    void anAppendOfParquetKeepsFoldersApart() {
+        try {
+            for (String ledger : List.of("1.1", "1.10")) {
+                Path root = it.folder().resolve("day" + ledger);
+                it.spark().range(1).write().parquet(root + "/ledger=" + ledger);
+                it.append("t=" + root);
+            }
+        } catch (CodedException refused) {
+            assertEquals(SCHEMA_MISMATCH, refused.code());
+            return;
+        }
+        assertEquals(2, it.rows("SELECT DISTINCT ledger FROM t").size(), "The folders were merged");
+    }
+
+    private void assertExactOrRefused(String expected, String file) {
+        try {
+            load(REPLACE, Map.of(), file);
+        } catch (CodedException refused) {
+            assertEquals(MALFORMED_CSV, refused.code());
+            return;
+        }
+        assertEquals(expected, rows(), MISREAD);
     }
 
     private String rows() {
