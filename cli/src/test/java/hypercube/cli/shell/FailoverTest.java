@@ -295,9 +295,17 @@ class FailoverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT 'O'Brien';", "/* tonight's load *", "SELECT `a;", "SET folder=/in/*;", ".tables ;"})
+    @ValueSource(strings = {"SELECT 'O'Brien';", "/* tonight's load *", "SELECT `a;", ".tables ;"})
     void noStatementIsSkippedInSilence(String mistake) {
         assertEquals(2, failureOf(new Client(""), mistake + "\nSELECT 1;").exitCode());
+    }
+
+    @Test
+    void norIsOneAfterAValueWithTheSignsOfAComment() throws IOException {
+        var client = new Client("");
+        String script = "SET folder=/in/*;\nSELECT '${folder}' AS f;";
+        new Shell(client.interpreter, null, null).follow(new BufferedReader(new StringReader(script)));
+        assertEquals("f\n/in/*\n", client.printed);
     }
 
     @Test
