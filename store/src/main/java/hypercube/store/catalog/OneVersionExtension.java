@@ -55,7 +55,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
                 VersionScope.unsettle(spark);
             }
             var tables = new Binding();
-            LogicalPlan current = plan.transformDownWithSubqueries(new ViewBinding(tables::versionIn));
+            LogicalPlan current = plan.transformDownWithSubqueries(new ViewBinding(plan, tables::versionIn));
             VersionCatalog.draft().ifPresent(draft -> describe(current, draft));
             return StoredSubqueries.in(current.transformUpWithSubqueries(tables));
         }

@@ -50,7 +50,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
         Map<String, String> properties =
                 Map.of("hypercube.view", traits.view(), "hypercube.shared", Boolean.toString(traits.shared()));
         try {
-            LogicalPlan plan = ViewBinding.marked(analyse(name, traits.view()), name, version);
+            LogicalPlan plan = ViewBinding.marked(analyse(name, traits.view()), name, traits.view(), version);
             return new StoredView(name.toString(), properties, plan.schema(), () -> plan);
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
             String reason;

@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
@@ -11,7 +12,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.AliasIdentifier;
 import org.apache.spark.sql.catalyst.analysis.DeduplicateRelations;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
@@ -22,36 +26,51 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.DataType$;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 import scala.runtime.AbstractPartialFunction;
+import scala.runtime.BoxedUnit;
 
 /**
  * Gives one query's stored views the definitions that they have in its version. An analysed plan holds each view's query
  * in the view's place, under an alias that tells the view's name and version. Binding removes that alias, so planning a
  * part of a running query again cannot move it on.
+ *
+ * <p>{@code since} rewrites a view's query during analysis, and no new analysis of the name can stand in for the result.
+ * So such a query is kept while its definition lasts, and refused after that.
  */
 final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
     private static final String MARK = "view_of_version";
 
+    /** The key in the metadata of each column of versions that {@code since} tests. */
+    private static final String ASKED_SINCE = "hypercube.since";
+
+    private final LogicalPlan query;
     private final Function<VersionCatalog, LoadVersion> queryVersion;
 
     /** A view is analysed once, so that {@link StoredSubqueries} knows its copies to be the same. */
     private final Map<String, LogicalPlan> definitions = new HashMap<>();
 
-    ViewBinding(Function<VersionCatalog, LoadVersion> queryVersion) {
+    ViewBinding(LogicalPlan query, Function<VersionCatalog, LoadVersion> queryVersion) {
+        this.query = query;
         this.queryVersion = queryVersion;
     }
 
-    static LogicalPlan marked(LogicalPlan query, TableName view, long version) {
+    static LogicalPlan marked(LogicalPlan query, TableName view, String text, long version) {
+        // The same text reads another table once its owner has one of that name.
+        String definition =
+                text + tablesIn(query).map(read -> read.table().name()).toList();
+        UUID digest = UUID.nameUUIDFromBytes(definition.getBytes(UTF_8));
+        List<String> mark = List.of(MARK, Long.toString(version), digest.toString());
         return new SubqueryAlias(
-                new AliasIdentifier(view.toString(), asScala(markOf(version)).toList()), query);
+                new AliasIdentifier(view.toString(), asScala(mark).toList()), query);
     }
 
     static boolean isView(LogicalPlan plan) {
         return plan instanceof SubqueryAlias alias
-                && alias.identifier().qualifier().size() == 2
+                && alias.identifier().qualifier().size() == 3
                 && alias.identifier().qualifier().head().equals(MARK);
     }
 
@@ -65,14 +84,14 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
         var view = (SubqueryAlias) plan;
         VersionCatalog catalog = VersionCatalog.of(SparkSession.active());
         LoadVersion version = queryVersion.apply(catalog);
-        if (asJava(view.identifier().qualifier()).equals(markOf(version.number()))) {
+        if (view.identifier().qualifier().apply(1).equals(Long.toString(version.number()))) {
             return view.child();
         }
         return catalog.table(version, view.alias())
                 .map(found ->
                         definitions.computeIfAbsent(found.name(), name -> analyse(TableName.parse(name), version)))
                 .filter(fresh -> DataType$.MODULE$.equalsIgnoreCompatibleNullability(fresh.schema(), view.schema()))
-                .map(fresh -> StandIn.of(view, withNewColumnIds(fresh)))
+                .flatMap(fresh -> following(view, fresh))
                 .orElseThrow(() -> changed(view.alias(), version));
     }
 
@@ -83,8 +102,47 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
                         .formatted(version.number(), name));
     }
 
-    private static List<String> markOf(long version) {
-        return List.of(MARK, Long.toString(version));
+    private Optional<LogicalPlan> following(SubqueryAlias view, LogicalPlan fresh) {
+        if (asksSince(view)) {
+            return Optional.of(view.child()).filter(kept -> fresh.exists(step -> hasDefinitionOf(view, step)));
+        }
+        // There is no branch for the new rows of a view that had no table.
+        if (!readsTables(view) && readsTables(fresh) && asksSince(query)) {
+            return Optional.empty();
+        }
+        return Optional.of(StandIn.of(view, withNewColumnIds(fresh)));
+    }
+
+    private static boolean hasDefinitionOf(SubqueryAlias view, LogicalPlan plan) {
+        return plan instanceof SubqueryAlias other
+                && isView(other)
+                && other.alias().equals(view.alias())
+                && digestOf(other).equals(digestOf(view));
+    }
+
+    private static String digestOf(SubqueryAlias view) {
+        return view.identifier().qualifier().last();
+    }
+
+    private static boolean asksSince(LogicalPlan plan) {
+        return tablesIn(plan)
+                .flatMap(read -> asJava(read.output()).stream())
+                .anyMatch(column -> column.metadata().contains(ASKED_SINCE));
+    }
+
+    private static boolean readsTables(LogicalPlan plan) {
+        return tablesIn(plan).findAny().isPresent();
+    }
+
+    private static Stream<DataSourceV2Relation> tablesIn(LogicalPlan plan) {
+        Stream.Builder<DataSourceV2Relation> tables = Stream.builder();
+        plan.foreachWithSubqueries(step -> {
+            if (step instanceof DataSourceV2Relation read) {
+                tables.add(read);
+            }
+            return BoxedUnit.UNIT;
+        });
+        return tables.build();
     }
 
     /** A load may have put a table in the view's place. */
