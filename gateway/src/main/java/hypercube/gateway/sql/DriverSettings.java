@@ -92,8 +92,8 @@ public final class DriverSettings {
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
         String ours = Stream.of(
-                        ForeignTablesExtension.class,
                         OneVersionExtension.class,
+                        ForeignTablesExtension.class,
                         GroupLimitsExtension.class,
                         HypercubeExtension.class,
                         SparkFixesExtension.class,

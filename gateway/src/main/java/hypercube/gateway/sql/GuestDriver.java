@@ -27,8 +27,8 @@ public final class GuestDriver {
     private GuestDriver() {}
 
     public static void install(SparkSessionExtensions extensions) {
-        new ForeignTablesExtension().apply(extensions);
         new OneVersionExtension().apply(extensions);
+        new ForeignTablesExtension().apply(extensions);
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));

@@ -1,14 +1,21 @@
 package hypercube.gateway.sql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.spark.foreign.ForeignTables;
+import hypercube.testing.KnownIssue;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -68,6 +75,15 @@ class StoredViewPlansTest {
     }
 
     @Test
+    @KnownIssue(name = "since-over-replaced-view", failsWith = "build it again")
+    void sinceFollowsANewDefinition() {
+        define("listed", "SELECT id FROM pay");
+        session.table("listed").createOrReplaceTempView("hunt");
+        define("listed", "SELECT dst AS id FROM pay");
+        assertEquals("5", assertDoesNotThrow(() -> firstColumn("SINCE VERSION 1 FROM hunt")));
+    }
+
+    @Test
     void sinceFollowsAViewThatGivesItAConstant() {
         define("limits", "SELECT 9 AS least");
         define("large", "SELECT id FROM pay WHERE id > (SELECT least FROM limits)");
@@ -83,6 +99,57 @@ class StoredViewPlansTest {
         assertEquals("0", firstColumn("FROM kept"));
         define("unrelated", "SELECT 1 AS a");
         assertEquals("0", firstColumn("FROM kept"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT length FROM rings(TABLE(pay), 'src', 'dst') | 3 3
+            SELECT id FROM SINCE(TABLE(pay), 1)                | 6
+            """)
+    void aViewUsesOurTableFunctions(String query, String expected) {
+        define("found", query);
+        assertEquals(expected, firstColumn("FROM found"));
+        session.table("found").createOrReplaceTempView("kept");
+        define("unrelated", "SELECT 1 AS a");
+        assertEquals(expected, firstColumn("FROM kept"));
+    }
+
+    @Test
+    @KnownIssue(name = "random-with-in-view", failsWith = "IndexOutOfBoundsException")
+    void aViewWithARandomWithClauseIsReadTwice() {
+        define(
+                "drawn",
+                "WITH c AS (SELECT *, rand() r FROM pay) SELECT a.id, b.src, a.r = b.r x FROM c a JOIN c b USING (id)");
+        String query = "WITH d AS (FROM drawn) SELECT a.id, b.x FROM d a JOIN d b ON a.id = b.id";
+        assertEquals("1 2 3 4 5 6", assertDoesNotThrow(() -> firstColumn(query)));
+    }
+
+    @Test
+    void aViewSeesNoTemporaryFunction() {
+        SparkSession other = session.newSession();
+        other.udf().register("paths", () -> 1, DataTypes.IntegerType);
+        other.sql("CREATE TEMPORARY FUNCTION mine() RETURNS TABLE(a INT) RETURN SELECT 1");
+        for (String query : List.of("SELECT paths() AS a", "FROM mine()")) {
+            assertEquals(1, other.sql(query).first().getInt(0));
+            Exception failure = assertThrows(Exception.class, () -> other.sql("CREATE VIEW own AS " + query));
+            assertEquals(ErrorCode.BAD_SQL, CodedFailure.of(failure).code());
+        }
+    }
+
+    @Test
+    void aRememberedViewReadsAFolderAsTheNightHasPinnedIt(@TempDir Path folder) throws IOException {
+        String query = "SELECT id FROM parquet.`" + folder + "`";
+        session.range(1).write().mode("append").parquet(folder.toString());
+        define("outside", query);
+        var night = (org.apache.spark.sql.classic.SparkSession) session.newSession();
+        night.table("outside").createOrReplaceTempView("kept");
+        define("unrelated", "SELECT 1 AS a");
+        Closeable pins = ForeignTables.pin(night);
+        try (pins) {
+            assertEquals(1, night.table("kept").count());
+            session.range(1).write().mode("append").parquet(folder.toString());
+            assertEquals(1, night.table("kept").count());
+        }
     }
 
     private static void define(String view, String query) {

@@ -7,7 +7,10 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern
 
-/** The rules of [[ForeignTables]]. It must come before our other extensions, whose rules ask whether a table can change. */
+/**
+ * The rules of [[ForeignTables]]. It must come after the store's extension, which may analyse a view's tables again, and
+ * before our others, whose rules ask whether a table can change.
+ */
 final class ForeignTablesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectHintResolutionRule(new KeepWrittenPaths(_))

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
 import org.apache.spark.sql.catalyst.analysis.Analyzer;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
 import scala.collection.immutable.List$;
@@ -87,6 +89,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
             LogicalPlan parsed = state.sqlParser().parseQuery(query);
             return AnalysisContext.withNewAnalysisContext(
                     () -> AnalysisContext.withAnalysisContext(description(name), () -> {
+                        admitTableFunctions(query, state);
                         LogicalPlan analysed =
                                 analyzer.org$apache$spark$sql$catalyst$analysis$Analyzer$$executeSameContext(parsed);
                         analyzer.checkAnalysis(analysed);
@@ -112,6 +115,17 @@ record StoredView(String name, Map<String, String> properties, StructType schema
     @Override
     public Set<TableCapability> capabilities() {
         return Set.of();
+    }
+
+    /** Spark takes an extension's table functions for temporary ones, and admits those only as they are spelled. */
+    private static void admitTableFunctions(String query, SessionState state) {
+        for (String word : query.split("\\W+")) {
+            var name = new FunctionIdentifier(word);
+            if (state.tableFunctionRegistry().lookupFunction(name).exists(info -> "built-in".equals(info.getSource()))
+                    && !state.functionRegistry().functionExists(name)) {
+                AnalysisContext.get().referredTempFunctionNames().add(word);
+            }
+        }
     }
 
     /** Spark reads only where the view's names are looked up. */

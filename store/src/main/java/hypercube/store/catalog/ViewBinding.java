@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -91,7 +90,7 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
                 .map(found ->
                         definitions.computeIfAbsent(found.name(), name -> analyse(TableName.parse(name), version)))
                 .filter(fresh -> DataType$.MODULE$.equalsIgnoreCompatibleNullability(fresh.schema(), view.schema()))
-                .flatMap(fresh -> following(view, fresh))
+                .map(fresh -> following(view, fresh))
                 .orElseThrow(() -> changed(view.alias(), version));
     }
 
@@ -102,15 +101,19 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
                         .formatted(version.number(), name));
     }
 
-    private Optional<LogicalPlan> following(SubqueryAlias view, LogicalPlan fresh) {
-        if (asksSince(view)) {
-            return Optional.of(view.child()).filter(kept -> fresh.exists(step -> hasDefinitionOf(view, step)));
+    private LogicalPlan following(SubqueryAlias view, LogicalPlan fresh) {
+        boolean isRewritten = asksSince(view);
+        if (isRewritten && fresh.exists(step -> hasDefinitionOf(view, step))) {
+            return view.child();
         }
         // There is no branch for the new rows of a view that had no table.
-        if (!readsTables(view) && readsTables(fresh) && asksSince(query)) {
-            return Optional.empty();
+        if (isRewritten || !readsTables(view) && readsTables(fresh) && asksSince(query)) {
+            throw new CodedException(
+                    ErrorCode.TABLE_CHANGED,
+                    "The view %s was replaced after this query for new tuples was built on it; build it again."
+                            .formatted(view.alias()));
         }
-        return Optional.of(StandIn.of(view, withNewColumnIds(fresh)));
+        return StandIn.of(view, withNewColumnIds(fresh));
     }
 
     private static boolean hasDefinitionOf(SubqueryAlias view, LogicalPlan plan) {
