@@ -25,7 +25,7 @@ final class SetComments {
         return lexer.has_unclosed_bracketed_comment ? sql : code.toString();
     }
 
-    private static boolean isComment(Token token) {
+    static boolean isComment(Token token) {
         return token.getType() == SqlBaseLexer.SIMPLE_COMMENT || token.getType() == SqlBaseLexer.BRACKETED_COMMENT;
     }
 }

@@ -5,13 +5,16 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.driver.HypercubeSetting;
 import hypercube.spark.driver.HypercubeSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 import org.apache.spark.sql.classic.SparkSession;
 import scala.collection.immutable.Map;
 import scala.jdk.javaapi.OptionConverters;
@@ -24,6 +27,21 @@ record TextVariables(SparkSession session) {
     private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?:(\\w++):)?([^\\s}]{1,256}+)}");
     private static final int MOST_NESTED = 16;
 
+    /** Where a variable's value stands in the finished text, in code points. The end is exclusive. */
+    private record Pasted(MatchResult variable, int start, int end) {
+        /** Whether the value has a part in the comment's two opening signs, and other text is within the comment. */
+        boolean hidesTextIn(Token comment) {
+            int opening = comment.getStartIndex();
+            if (end <= opening || start >= opening + 2) {
+                return false;
+            }
+            var rest = Interval.of(end, comment.getStopIndex());
+            return start > opening
+                    || rest.length() > 0
+                            && !comment.getInputStream().getText(rest).isBlank();
+        }
+    }
+
     String pasteInto(String sql) {
         if (!sql.contains("${") || !isSecure() && !session.sessionState().conf().variableSubstituteEnabled()) {
             return sql;
@@ -32,18 +50,54 @@ record TextVariables(SparkSession session) {
                 .results()
                 .map(MatchResult::group)
                 .collect(Collectors.toSet());
-        return replace(sql, variable -> used.contains(variable.group()) ? expand(variable, 0) : variable.group());
+        var text = new StringBuilder();
+        List<Pasted> values = append(text, sql, used::contains, 0);
+        checkComments(text.toString(), values);
+        return text.toString();
     }
 
-    private String expand(MatchResult variable, int depth) {
+    /** Appends the source with its used variables replaced, and returns the places of their values, nested ones too. */
+    private List<Pasted> append(StringBuilder text, String source, Predicate<String> isUsed, int depth) {
+        var values = new ArrayList<Pasted>();
+        var variables = VARIABLE.matcher(source);
+        while (variables.find()) {
+            if (isUsed.test(variables.group())) {
+                MatchResult variable = variables.toMatchResult();
+                variables.appendReplacement(text, "");
+                int start = text.codePointCount(0, text.length());
+                values.addAll(append(text, checkedValue(variable, depth), inner -> true, depth + 1));
+                values.add(new Pasted(variable, start, text.codePointCount(0, text.length())));
+            }
+        }
+        variables.appendTail(text);
+        return values;
+    }
+
+    private static void checkComments(String text, List<Pasted> values) {
+        var lexer = SqlLexer.of(text);
+        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (!SetComments.isComment(token)) {
+                continue;
+            }
+            for (Pasted value : values) {
+                if (value.hidesTextIn(token)) {
+                    throw refusal(
+                            value.variable(),
+                            "would begin a comment that hides a part of the statement. Take the comment out of its"
+                                    + " value, put the variable in quotes, or put a space between it and a sign");
+                }
+            }
+        }
+    }
+
+    private String checkedValue(MatchResult variable, int depth) {
         if (isSecure()) {
             throw refusal(variable, "cannot be used at a secure gateway. Write its value, or pass a parameter");
         } else if (depth > MOST_NESTED) {
             throw refusal(variable, "refers to itself. Give it a plain value");
         }
-        String value = valueOf(variable)
+        return valueOf(variable)
                 .orElseThrow(() -> refusal(variable, "has no value. Check its name, or set it, as with --set or SET"));
-        return replace(value, inner -> expand(inner, depth + 1));
     }
 
     private Optional<String> valueOf(MatchResult variable) {
@@ -72,10 +126,6 @@ record TextVariables(SparkSession session) {
         Map<String, String> setting = new Map.Map1<>(name, value);
         return session.sparkContext().getConf().contains(name)
                 && !session.sessionState().conf().redactOptions(setting).equals(setting);
-    }
-
-    private static String replace(String text, Function<MatchResult, String> value) {
-        return VARIABLE.matcher(text).replaceAll(value.andThen(Matcher::quoteReplacement));
     }
 
     private static boolean isSecure() {

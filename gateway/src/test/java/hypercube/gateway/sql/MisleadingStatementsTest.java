@@ -148,6 +148,36 @@ class MisleadingStatementsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM range(10) WHERE id > ${cap} AND id < 5",
+                "SELECT '😀😀😀😀😀😀😀😀😀😀😀😀', ${cap} + 1",
+                "SELECT ${nested}",
+                "SELECT 5-${negative}",
+                "SELECT ${open} + 1 /* one more */"
+            })
+    void aValueHidesNoPartOfItsStatementInAComment(String statement) {
+        session.sql("SET cap=2--the limit");
+        session.sql("SET negative = -1");
+        session.sql("SET open = 2/*3");
+        session.conf().set("nested", "${cap} + 1");
+        assertRefused(ErrorCode.BAD_SQL, "would begin a comment", () -> session.sql(statement));
+    }
+
+    @Test
+    void butItMayHaveTheSignsOfOneThatHidesNothing() {
+        session.sql("SET name = Smith--Jones");
+        session.sql("SET firm = ${name} Ltd");
+        assertEquals("Smith--Jones Ltd!", show("SELECT '${firm}' || '!' --${firm} again"));
+        for (String value : List.of("'a' /* first */", "'a' -- first\n")) {
+            session.conf().set("letter", value);
+            assertEquals("ab", show("SELECT ${letter} || 'b'"));
+        }
+        session.sql("SET cap=2--the limit");
+        assertEquals("3", show("SELECT string(${cap} \n + 1)"));
+    }
+
     @Test
     void aParameterHoldsNoVariableThoughItsStatementIsParsedAgain() {
         session.sql("SET day = MON");
