@@ -5,7 +5,7 @@ import java.time.zone.ZoneOffsetTransition
 import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, RuntimeReplaceable}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CAST, RUNTIME_REPLACEABLE}
 import org.apache.spark.sql.types.{DateType, TimestampNTZType, TimestampType}
 
 /**
@@ -16,7 +16,7 @@ private object KeepCastsOfTimes extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
-      plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CAST)) {
+      plan.transformUpWithSubqueriesAndPruning(_.containsAnyPattern(CAST, RUNTIME_REPLACEABLE)) {
         case node if node.resolved =>
           node.transformExpressionsUp {
             case cast if losesOrder(cast) => Opaque(cast)
