@@ -104,6 +104,8 @@ class SessionWindowsTest {
             SELECT src, count(DISTINCT span) FROM spans GROUP BY src;                         SELECT src, count(*) FROM s GROUP BY src
             SELECT src, max(span.end - span.start) FROM spans GROUP BY src;                   SELECT src, max(span.end - span.start) FROM s GROUP BY src
             SELECT count(DISTINCT span) FROM spans GROUP BY ROLLUP (src);                     SELECT 2 FROM range(21)
+            SELECT count(DISTINCT src, span), count(DISTINCT span) FROM spans;                SELECT 40, 2
+            SELECT count(DISTINCT span), count(DISTINCT src, span) FROM spans;                SELECT 2, 40
             SELECT count(DISTINCT session_window(ts, '10 minutes')) FROM t;                   SELECT 2
             """)
     void aGroupingSeesWholeSessionsHoweverItReadsThem(String query, String overSessions) {
