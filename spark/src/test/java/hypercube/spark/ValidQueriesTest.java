@@ -67,6 +67,17 @@ class ValidQueriesTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT id, (SELECT max(a.id) FROM transfers a WHERE a.dst = t.src AND %s) FROM transfers t
+            SELECT id FROM transfers t WHERE NOT EXISTS (SELECT 1 FROM transfers a WHERE a.dst = t.src AND %s)
+            SELECT t.id, a.id FROM transfers t LEFT JOIN transfers a ON a.dst = t.src AND %s
+            """)
+    void aNullSafeComparisonWithATotal(String query) {
+        assertSameRows(query, "t.id <=> (SELECT count(w.id) FROM watchlist w)", "t.id = 8");
+        assertSameRows(query, "(SELECT max(w.id) FROM watchlist w WHERE w.id < 0) <=> nullif(t.id, 8)", "t.id = 8");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             listagg(dst, '>') WITHIN GROUP (ORDER BY id); array_join(sort_array(collect_list((id, dst))).dst, '>')
             listagg(dst) WITHIN GROUP (ORDER BY nullif(channel, 2) DESC NULLS FIRST, id DESC); \

@@ -36,6 +36,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(_ => KeepOuterSpellingsApart)
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => SimplifyCorrelations)
+    extensions.injectPlanNormalizationRule(_ => KeepTotalsOutOfJoinKeys)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(_ => KeepSubqueryAboveUnion)
     extensions.injectPlanNormalizationRule(_ => HideSubqueryFromUnion)
