@@ -94,6 +94,38 @@ class LostManifestTest {
     }
 
     @Test
+    void andAnExpiredOneWhoseKeyIsThenForgotten() throws IOException {
+        append(it.store(), "fourth");
+        append(it.store(), "fifth");
+        append(it.store());
+        it.store().expire(new RetentionPolicy(1, Duration.ZERO));
+        Files.delete(versions.resolve("5"));
+        Files.delete(versions.resolve("5.published"));
+        assertFails(ErrorCode.CORRUPT_STORE, "versions/5 is lost", () -> append(newProcess(), "fifth"));
+        Files.writeString(versions.resolve("5"), "");
+        assertFails(ErrorCode.CORRUPT_STORE, "versions/5 is damaged", () -> append(newProcess(), "fifth"));
+
+        Files.writeString(versions.resolve("5"), "given up\n");
+        assertEquals(4, append(newProcess(), "fourth").number());
+        assertEquals(7, append(newProcess(), "fifth").number());
+        newProcess().backUp(Optional.empty(), backup());
+        Fixture restored = Fixture.at(folder.resolve("restored").toString(), folder);
+        restored.store().restore(backup(), Optional.empty());
+        assertEquals(8, append(restored.store(), "eighth").number());
+        assertEquals(List.of("[8]"), restored.rows("SELECT sum(x) FROM t"));
+    }
+
+    @Test
+    void butNoneWhoseFilesAreStillNeeded() throws IOException {
+        Files.writeString(versions.resolve("2"), "given up\n");
+        assertFails(ErrorCode.CORRUPT_STORE, "versions/2 is damaged", () -> append(newProcess(), "new"));
+        assertFails(
+                ErrorCode.CORRUPT_STORE,
+                "versions/2 is damaged",
+                () -> newProcess().expire(ALL));
+    }
+
+    @Test
     void anExpiredVersionShowsThatItHadASuccessor() throws IOException {
         it.store().expire(new RetentionPolicy(1, Duration.ZERO));
         Files.delete(versions.resolve("3"));
@@ -168,7 +200,11 @@ class LostManifestTest {
     }
 
     private LoadVersion append(Store store) {
-        return store.load(it.spark(), request(LoadSpec.Mode.APPEND, null, "t=" + row));
+        return append(store, null);
+    }
+
+    private LoadVersion append(Store store, String key) {
+        return store.load(it.spark(), request(LoadSpec.Mode.APPEND, key, "t=" + row));
     }
 
     private Backup backup() {

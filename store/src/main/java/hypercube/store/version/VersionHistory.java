@@ -1,5 +1,7 @@
 package hypercube.store.version;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>A missing manifest does not show that its version never was. So {@code versions/N.published} witnesses that N was
  * published, and {@code expired/N} that N + 1 was. The empty store counts as version 0, whose mark outlives the loss of
  * all that is in {@code versions}. A version with a witness and no manifest is CORRUPT_STORE to whoever needs it.
+ * An operator gives up an expired version's manifest, and with it its key, by writing {@value #GIVEN_UP} in its place.
  */
 public final class VersionHistory {
     public static final String VERSIONS = "versions";
@@ -40,6 +43,7 @@ public final class VersionHistory {
     public static final String RESTORING = EXPIRED + "/restoring";
 
     private static final String PUBLISHED = ".published";
+    private static final String GIVEN_UP = "given up";
     private static final Logger LOG = LoggerFactory.getLogger(VersionHistory.class);
 
     private final StoreDisk disk;
@@ -148,7 +152,7 @@ public final class VersionHistory {
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "There is no version %d; %s.".formatted(number, instead));
         }
-        if (disk.exists(EXPIRED + "/" + number) && number < latestByListing()) {
+        if (hasExpired(number) && number < latestByListing()) {
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "Version %d has expired; the latest is %d.".formatted(number, latest()));
         }
@@ -172,7 +176,7 @@ public final class VersionHistory {
     /** The version, expired or not, that was published with this key. */
     public Optional<LoadVersion> withKey(String key) throws IOException {
         for (long number = latest(); number > 0; number--) {
-            if (manifest(number).key().equals(Optional.of(key))) {
+            if (unlessGivenUp(number).flatMap(LoadVersion::key).equals(Optional.of(key))) {
                 disk.sync(VERSIONS); // Its own load may have died just before doing so.
                 witness(number);
                 return Optional.of(manifest(number));
@@ -188,7 +192,7 @@ public final class VersionHistory {
             return known;
         }
         for (long number = latest(); number > 0; number--) {
-            if (manifest(number).load().equals(load)) {
+            if (unlessGivenUp(number).map(LoadVersion::load).equals(Optional.of(load))) {
                 return number;
             }
         }
@@ -198,13 +202,21 @@ public final class VersionHistory {
 
     /** Any version that is known to have been published. */
     public LoadVersion manifest(long number) throws IOException {
-        LoadVersion version = manifests.get(number);
-        if (version == null) {
-            version = decode(number, read(number));
+        return unlessGivenUp(number).orElseThrow(() -> corrupt(number, GIVEN_UP, ""));
+    }
+
+    /** Like {@link #manifest}, but empty if the version has expired and an operator has given its manifest up. */
+    private Optional<LoadVersion> unlessGivenUp(long number) throws IOException {
+        LoadVersion known = manifests.get(number);
+        if (known != null) {
+            return Optional.of(known);
+        }
+        Optional<LoadVersion> found = decode(number, read(number));
+        found.ifPresent(version -> {
             manifests.put(number, version);
             numbers.put(version.load(), number);
-        }
-        return version;
+        });
+        return found;
     }
 
     /** The bytes of such a version's manifest as they are on the disk now, verified. */
@@ -229,25 +241,38 @@ public final class VersionHistory {
         try {
             return readDespiteChecksumFile(manifestOf(number));
         } catch (ChecksumException damage) {
-            throw corrupt(number, "damaged");
+            throw unreadable(number, "damaged");
         } catch (FileNotFoundException unopened) {
             if (disk.exists(manifestOf(number))) {
                 throw unopened;
             }
-            throw corrupt(number, "lost");
+            throw unreadable(number, "lost");
         }
     }
 
-    private LoadVersion decode(long number, byte[] manifest) {
-        return VersionManifest.decode(manifest)
-                .filter(decoded -> decoded.number() == number)
-                .orElseThrow(() -> corrupt(number, "damaged"));
+    private Optional<LoadVersion> decode(long number, byte[] manifest) throws IOException {
+        Optional<LoadVersion> version = VersionManifest.decode(manifest).filter(decoded -> decoded.number() == number);
+        if (version.isPresent() || new String(manifest, US_ASCII).strip().equals(GIVEN_UP) && hasExpired(number)) {
+            return version;
+        }
+        throw unreadable(number, "damaged");
     }
 
-    private CodedException corrupt(long number, String how) {
+    private CodedException unreadable(long number, String how) throws IOException {
+        String wayOut =
+                " Its version has expired, so you may instead write the words '%s' in its place. A repeat of its load would then be saved again."
+                        .formatted(GIVEN_UP);
+        return corrupt(number, how, hasExpired(number) ? wayOut : "");
+    }
+
+    private CodedException corrupt(long number, String how, String wayOut) {
         return new CodedException(
                 ErrorCode.CORRUPT_STORE,
-                "%s is %s; restore it from a backup.".formatted(disk.path(manifestOf(number)), how));
+                "%s is %s; restore it from a backup.%s".formatted(disk.path(manifestOf(number)), how, wayOut));
+    }
+
+    private boolean hasExpired(long number) throws IOException {
+        return disk.exists(EXPIRED + "/" + number);
     }
 
     void expire(long number) throws IOException {
