@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A cluster as its operator sees it, from any machine that has its file and can reach its nodes. */
@@ -81,6 +82,16 @@ public final class ClusterAdmin {
      * as soon as a daemon that keeps dying dies again; earlier deaths may have had a cause that has been mended since.
      */
     public ClusterStatus await(Consumer<String> notes) throws InterruptedException {
+        return await(ClusterStatus::ready, ClusterStatus::whole, notes);
+    }
+
+    /** Like {@link #await(Consumer)}, for the file system alone. */
+    public ClusterStatus awaitStorage(Consumer<String> notes) throws InterruptedException {
+        return await(ClusterStatus::storageReady, ClusterStatus::storageWhole, notes);
+    }
+
+    private ClusterStatus await(Predicate<ClusterStatus> ready, Predicate<ClusterStatus> whole, Consumer<String> notes)
+            throws InterruptedException {
         var deadline = Instant.now().plus(LONGEST_START);
         var nextNote = Instant.now().plus(BETWEEN_NOTES);
         var status = status();
@@ -93,11 +104,11 @@ public final class ClusterAdmin {
                 throw new CodedException(ErrorCode.DAEMON_CRASHED, loops.get(0));
             }
             var now = Instant.now();
-            if (status.ready() && !wasReady) {
+            if (ready.test(status) && !wasReady) {
                 wasReady = true;
                 deadline = now.plus(LONGEST_MENDING);
             }
-            if (status.whole() || status.ready() && now.isAfter(deadline)) {
+            if (whole.test(status) || ready.test(status) && now.isAfter(deadline)) {
                 return status;
             }
             if (now.isAfter(deadline)) {

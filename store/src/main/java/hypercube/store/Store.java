@@ -157,14 +157,22 @@ public final class Store {
         return onDisk(() -> backup.restoreInto(publisher.get(), version));
     }
 
-    /** Restores all of a local store that nobody uses any more, with its pins and its results. It may be repeated. */
-    public Inventory takeOver(String unused) {
+    /**
+     * Restores all of a local store that nobody uses any more, with its pins and its results. It may be repeated.
+     *
+     * @return its latest version, or 0 if it has none
+     */
+    public long takeOver(String unused) {
         return onDisk(() -> {
             var local = new Configuration();
-            Inventory copied = restore(Backup.ofUnusedStore(unused, local), Optional.empty());
-            pins.adopt(StoreDisk.at(unused, local));
+            StoreDisk source = StoreDisk.at(unused, local);
+            long latest = new VersionHistory(source).latest();
+            if (latest > 0) {
+                restore(Backup.ofUnusedStore(unused, local), Optional.empty());
+                pins.adopt(source);
+            }
             ResultsImporter.copy(java.nio.file.Path.of(unused), publisher.get());
-            return copied;
+            return latest;
         });
     }
 

@@ -163,6 +163,24 @@ class BackupTest {
     }
 
     @Test
+    void soDoesOneWithoutLoadsItsResults() throws IOException {
+        Files.writeString(
+                Files.createDirectories(folder.resolve("spent/results/ada")).resolve("kept.csv"), "7");
+        Fixture heir = Fixture.at(folder.resolve("heir").toString(), folder);
+        heir.store().takeOver(folder.resolve("spent").toString());
+        assertEquals("7", Files.readString(folder.resolve("heir/results/ada/kept.csv")));
+        load(heir.store(), 1);
+        assertEquals(List.of(1L), heir.numbers());
+    }
+
+    @Test
+    void aStoreThatIsSetAsideForAClusterIsNotBegunAnew() throws IOException {
+        Files.move(store.toPath(), folder.resolve("store.moving"));
+        assertFails(ErrorCode.STORAGE_UNAVAILABLE, "for a cluster to take over", () -> load(it.store(), 3));
+        assertEquals(List.of(), it.numbers());
+    }
+
+    @Test
     void aCopyByHadoopsToolsIsRead() throws IOException {
         var settings = new Configuration();
         var local = FileSystem.getLocal(settings);

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 
@@ -28,14 +29,17 @@ public final class GatewayDaemon implements Daemon {
 
     private final NodeContext context;
     private final NodeStatusClient statusClient;
+    private final Path storeToTakeOver;
     private final CrashRecorder crashes;
     private long startedNanos;
     private boolean answered;
     private int busyLooks;
 
-    public GatewayDaemon(NodeContext context, NodeStatusClient statusClient) {
+    /** @param storeToTakeOver while this exists no gateway starts, since it would serve a store that lacks its loads */
+    public GatewayDaemon(NodeContext context, NodeStatusClient statusClient, Path storeToTakeOver) {
         this.context = context;
         this.statusClient = statusClient;
+        this.storeToTakeOver = storeToTakeOver;
         this.crashes = new CrashRecorder(
                 new QuarantineFolder(context.folders().quarantine()),
                 "%s (sc://%s)".formatted(context.machine(), context.endpoint(Port.GATEWAY)),
@@ -67,6 +71,8 @@ public final class GatewayDaemon implements Daemon {
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
         crashes.settlePredecessor();
+        NotReadyException.unless(
+                !Files.exists(storeToTakeOver), "`hypercube cluster up` has yet to copy the embedded store");
         var enrolment =
                 statusClient.enrolment(context.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
         NotReadyException.unless(!enrolment.gateway(), "the master still counts its predecessor");

@@ -77,6 +77,10 @@ public record LocalCluster(Path file, ClusterSpec spec) {
             boolean hasOwnStore = !local.spec.sparkSettings().containsKey("spark.hypercube.store");
             if (hasOwnStore && Files.exists(home.resolve(UNFORMATTED))) {
                 embedded.retire();
+            } else if (!hasOwnStore && embedded.isMoving()) {
+                throw ClusterUsageException.of(
+                        "a cluster that names its own spark.hypercube.store cannot take over %s; move it elsewhere",
+                        ClusterFile.storeToTakeOver(home));
             }
             var started = new ArrayList<StartedNode>();
             for (var machine : local.spec.machines()) {
@@ -87,13 +91,14 @@ public record LocalCluster(Path file, ClusterSpec spec) {
             if (Files.exists(home.resolve(UNFORMATTED))) {
                 cluster.format();
             }
-            var status = cluster.await(notes);
+            boolean gatewaysWait = embedded.isMoving();
+            var status = gatewaysWait ? cluster.awaitStorage(notes) : cluster.await(notes);
             Files.deleteIfExists(home.resolve(UNFORMATTED));
             if (hasOwnStore) {
                 var context = new NodeContext(local.spec, local.spec.machines().get(0), InstalledBuild.current());
                 embedded.copyInto(HdfsSettings.STORE, HdfsSettings.ofClient(context), notes);
             }
-            return status;
+            return gatewaysWait ? cluster.await(notes) : status;
         }
     }
 

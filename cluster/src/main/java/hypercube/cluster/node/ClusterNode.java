@@ -41,7 +41,9 @@ public final class ClusterNode {
         var latest = new ClusterFileWatcher(clusterFile, spec);
         var daemons = new EnumMap<DaemonRole, DaemonSupervisor>(DaemonRole.class);
         for (var role : spec.rolesOf(context.machine())) {
-            daemons.put(role, new DaemonSupervisor(context, role, daemon(role, context, statusClient, latest)));
+            daemons.put(
+                    role,
+                    new DaemonSupervisor(context, role, daemon(role, context, statusClient, latest, clusterFile)));
         }
 
         // Holding the port proves that no other supervisor runs here, so what is left are a dead one's orphans.
@@ -78,7 +80,11 @@ public final class ClusterNode {
     }
 
     private static Daemon daemon(
-            DaemonRole role, NodeContext context, NodeStatusClient statusClient, ClusterFileWatcher latest) {
+            DaemonRole role,
+            NodeContext context,
+            NodeStatusClient statusClient,
+            ClusterFileWatcher latest,
+            Path clusterFile) {
         return switch (role) {
             case ZOOKEEPER -> new ZooKeeperDaemon(context, statusClient);
             case JOURNAL -> new JournalDaemon(context, statusClient);
@@ -87,7 +93,11 @@ public final class ClusterNode {
             case DATANODE -> new DataNodeDaemon(context, statusClient);
             case MASTER -> new MasterDaemon(context, statusClient);
             case WORKER -> new WorkerDaemon(context, statusClient);
-            case GATEWAY -> new GatewayDaemon(context, statusClient);
+            case GATEWAY ->
+                new GatewayDaemon(
+                        context,
+                        statusClient,
+                        ClusterFile.storeToTakeOver(clusterFile.toAbsolutePath().getParent()));
             case NODE, EXECUTOR, ARCHIVER -> throw new IllegalArgumentException(role + " is not supervised by a node");
         };
     }

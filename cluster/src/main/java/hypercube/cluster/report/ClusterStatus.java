@@ -18,11 +18,23 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
             DaemonHealth.of(DaemonHealth.State.SILENT, "its supervisor does not answer");
     private static final int MOST_PROBLEMS_SHOWN = 12;
 
+    /** Whether files can be written. */
+    public boolean storageReady() {
+        return count(DaemonRole.NAMENODE, health -> health.leader() && health.serves()) > 0
+                && count(DaemonRole.DATANODE, DaemonHealth::serves) >= 2;
+    }
+
+    /** Whether a file that is written gets all of its copies. */
+    public boolean storageWhole() {
+        return storageReady()
+                && count(DaemonRole.DATANODE, DaemonHealth::serves)
+                        == spec.with(DaemonRole.DATANODE).size();
+    }
+
     /** Whether loads and queries can run. */
     public boolean ready() {
-        return count(DaemonRole.NAMENODE, health -> health.leader() && health.serves()) > 0
+        return storageReady()
                 && count(DaemonRole.MASTER, health -> health.leader() && health.serves()) > 0
-                && count(DaemonRole.DATANODE, DaemonHealth::serves) >= 2
                 && count(DaemonRole.WORKER, DaemonHealth::serves) > 0
                 && count(DaemonRole.GATEWAY, health -> health.leader() && health.serves()) > 0;
     }

@@ -2,6 +2,7 @@ package hypercube.cluster.spec;
 
 import hypercube.core.error.CodedException;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,11 @@ public final class ClusterFile {
         } catch (CodedException wrong) {
             throw ClusterUsageException.of("%s: %s", file, wrong.reason());
         }
+    }
+
+    /** Where, in a cluster file's folder, an embedded store lies until the cluster has all of it. */
+    public static Path storeToTakeOver(Path folder) {
+        return folder.toAbsolutePath().resolve("store" + StoreDisk.MOVING_SUFFIX);
     }
 
     /** Relative paths in {@code text} start from {@code folder}. */

@@ -104,6 +104,10 @@ final class LocalDisk implements StoreDisk {
     @Override
     public void makeFolder(String folder) throws IOException {
         Path path = Files.createDirectories(root.resolve(folder));
+        // Only a look after the folder is made cannot miss a rename.
+        if (Files.exists(Path.of(root + MOVING_SUFFIX))) {
+            throw new IOException("it has been renamed " + root + MOVING_SUFFIX + ", for a cluster to take over");
+        }
         // Any ancestor may be new, and made by a process that died before it synced.
         for (Path parent = path.getParent(); parent != null && Files.isWritable(parent); parent = parent.getParent()) {
             sync(parent);

@@ -23,6 +23,12 @@ public interface StoreDisk {
      */
     String NEVER_STALE_PREFIX = "hypercube.hdfs.never-stale.";
 
+    /**
+     * Ends the name of a local store's folder while a cluster takes it over. The rename fences off the loads under way, whose
+     * drafts go with it. No other can begin, since {@link #makeFolder} fails under the old name.
+     */
+    String MOVING_SUFFIX = ".moving";
+
     /** A file or folder, and when it last changed by the disk's own clock. */
     record Entry(String name, Instant modified) {}
 
