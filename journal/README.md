@@ -73,6 +73,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One file's notation changed another's amounts and dates](bug-csv-notation-crosses-files.md)
 - [Plain CSV files were refused](bug-csv-plain-files-refused.md)
 - [Two stray quotes swallowed the rows between them](bug-csv-quotes-misread.md)
+- [A database shell's lines became rows, and more amounts and dates became text](bug-csv-shell-output-and-spellings.md)
 - [The option that a refusal named dropped payments](bug-csv-skip-drops-payments.md)
 - [Totals on top, above a footnote or in another language loaded as rows](bug-csv-totals-elsewhere-loaded.md)
 - [Totals were loaded as rows, and rows were dropped as totals](bug-csv-totals-loaded-or-rows-dropped.md)
@@ -80,6 +81,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Amounts and dates still became text](bug-csv-values-still-become-text.md)
 - [12:00 BST was saved ten hours early](bug-csv-zone-names-shift-times.md)
 - [Functions read beyond a cut character](bug-cut-characters.md)
+- [One cut link holds a join for as long as the cut lasts](bug-cut-link-holds-query.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [A disk that damaged a cell's files gave the code `FAILED`](bug-damaged-cell-is-plain-failure.md)
@@ -96,6 +98,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
+- [`cluster down` failed although every process had gone](bug-down-waits-for-a-stranger.md)
+- [A drained machine kept a damaged copy from being replaced](bug-drained-machine-blocks-repair.md)
 - [Removing drained workers left blocks with one copy](bug-drained-machines-count-again.md)
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
 - [A stock client's single cell could be fetched any number of times](bug-early-planned-cell-unbounded.md)
@@ -156,6 +160,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Changing a limit at one gateway brought back a token that was revoked at another](bug-limit-revives-a-token.md)
 - [A database that changed between two readings lost a join's rows](bug-live-source-read-twice.md)
 - [After a backup was restored, a load was acknowledged and saved nothing](bug-load-after-a-restore.md)
+- [Gateways took loads before the embedded store was copied](bug-load-during-takeover.md)
 - [A saved load ended with exit code 1 if its reply was damaged](bug-load-saved-but-exit-1.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](bug-local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](bug-local-rows-read-memory.md)
@@ -168,6 +173,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A store that was copied without its dot files answered wrongly after damage](bug-lost-checksum-files.md)
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
+- [An expired version's lost manifest stopped loads and backups for good](bug-lost-expired-manifest-stops-loads.md)
 - [A lost manifest was taken for the end of the history](bug-lost-manifest.md)
 - [A change of master during a release stranded executors, and queries hung](bug-lost-release-strands-executors.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
@@ -205,6 +211,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
 - [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
+- [An open shell loaded into a store that the new cluster never read](bug-open-shell-loads-beside-cluster.md)
 - [A test's oracle failed if one stage ended before another](bug-oracle-depends-on-stage-order.md)
 - [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](bug-ordered-listagg-fails.md)
 - [A night that ran out of memory said that it was interrupted](bug-out-of-memory-says-interrupted.md)
@@ -248,6 +255,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
 - [After a loss, mappers fetched survivors outside the estimate](bug-remapped-survivors-outside-estimate.md)
 - [A DataFrame's temporary view kept a stored view's old definition](bug-remembered-view-keeps-old-definition.md)
+- [A remembered stored view read a folder past the night's pin](bug-remembered-view-loses-pin.md)
 - [The status let a worker's disk go before any of its blocks was copied](bug-removed-worker-not-yet-missed.md)
 - [The steps for removing a worker could change the coordinators](bug-removing-a-worker-moves-coordinators.md)
 - [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
@@ -274,6 +282,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](bug-second-copy-outside-estimate.md)
+- [A distinct count of sessions depended on the aggregate before it](bug-session-counts-depend-on-order.md)
 - [Sessions were not merged when grouped by their fields](bug-session-fields-not-merged.md)
 - [A session's Parquet settings changed stored values](bug-session-settings-change-stored-values.md)
 - [A session window was taken for an ordinary key](bug-session-window-taken-for-a-key.md)
@@ -288,6 +297,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
+- [`since` over a remembered stored view gave all tuples](bug-since-over-remembered-view.md)
 - [A machine that was suspected and then lost could fail a single cell's query](bug-single-cell-exhausted.md)
 - [A full join had a single cell fetch its input twice](bug-single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](bug-sketches-pass-the-result-limit.md)
@@ -312,8 +322,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`cluster up` left the embedded store's pins and results behind](bug-takeover-drops-pins-and-results.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
+- [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](bug-time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
+- [A null-safe comparison with a subquery failed in a join](bug-total-taken-for-a-join-key.md)
 - [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
 - [A transposed view mixed two versions](bug-transposed-view-mixes-versions.md)
 - [With three storage machines, a block with two damaged copies is never mended](bug-two-damaged-copies-stay.md)
@@ -333,10 +345,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
+- [A variable's value hid the rest of its line](bug-variable-begins-a-comment.md)
 - [The variance of huge values was NaN](bug-variance-overflows-to-nan.md)
 - [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
 - [A chain of computed columns took exponential time](bug-vector-columns-computed-again.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
+- [A stored view could not use `rings`, `paths` or `since`](bug-view-lacks-table-functions.md)
 - [`cluster status --wait` succeeded on a cluster that was not whole](bug-wait-succeeds-when-not-whole.md)
 - [A cluster was called whole just after a machine had left `storage`](bug-whole-before-retired-storage-is-missed.md)
 - [A cluster was called whole between two tries to copy a block](bug-whole-between-two-tries.md)
@@ -350,6 +364,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 
 ## Design decisions, measurements and checks
 
+- [Making the suite pass every time](a-steady-suite.md)
 - [Batches, the order of the loops, and sums](batches.md)
 - [Starting from another form's covering query](borrowed-covers.md)
 - [Bounding groups and plans](bounding-groups-and-plans.md)
@@ -360,6 +375,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The check of changes, stages and shards](check-of-changes-and-shards.md)
 - [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
 - [The check of takeovers](check-of-takeovers.md)
+- [Independent checks of the fixes for lost data and wrong answers](check-of-the-bug-fixes.md)
 - [The check of the final code](check-of-the-final-code.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
 - [The check of the fourth fixes after the audit](check-of-the-fourth-fixes.md)

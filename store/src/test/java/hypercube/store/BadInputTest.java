@@ -8,7 +8,6 @@ import static hypercube.core.error.ErrorCode.SCHEMA_MISMATCH;
 import static hypercube.core.error.ErrorCode.UNSUPPORTED_INPUT;
 import static hypercube.store.Fixture.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.primitives.Bytes;
 import hypercube.core.error.ErrorCode;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.FileUtils;
-import org.apache.spark.SparkException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
