@@ -200,7 +200,8 @@ public final class AuditLog {
                 key,
                 value instanceof String text ? StringUtils.abbreviate(withoutTokens.apply(text), LINE_CHARS) : value));
         // A text may hold half a character. A Writer would refuse it, keep it, and so refuse every later line too.
-        out.ifPresent(file -> file.append((Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8)));
+        byte[] bytes = (Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8);
+        out.ifPresent(file -> file.append(bytes));
     }
 
     /** Holds no lock, so that queries which start together share the wait. */
