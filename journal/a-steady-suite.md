@@ -28,6 +28,7 @@ The computer was overloaded, with a load of 100 to 200 on 32 cores.
 | `VersionsTest` | The new loader refused an ordinary file | The loader |
 | `SavedLoadTest` | Its fault strikes as an audit line is encoded, and a change had left that out where no log is kept | The product encodes it again |
 | `FailoverTest` | It expected `SET folder=/in/*;` to be refused, which now ends at its semicolon | It checks the value, and that the next statement runs |
+| `UnreadableInputTest`, 1 of 20 | Its open bug showed in a second way, which the mark did not name | The mark covers both, and the test passes only after four good runs |
 | `NightTest`, 1 of 20 | [`cluster down` waited for a stranger](bug-down-waits-for-a-stranger.md) | The product |
 | `RemoteCommandsTest`, once | Its gateway went away with nothing in its log and with Spark's scratch folder removed, as after a SIGTERM. We found nothing in the suite or the product that sends one there. Other work was stopping gateways of its own on that computer at the time, and we take that for the cause, without proof | None |
 

@@ -30,10 +30,19 @@ import org.junit.jupiter.api.io.TempDir;
 class UnreadableInputTest {
     private static final int EXECUTORS = 3;
     private static final long SPLIT_ROWS = 10_000;
+    private static final String NO_TAKEOVER = "The others did not take over";
 
+    /** Spark chooses where each attempt runs, so one good outcome could be luck. */
     @Test
-    @KnownIssue(name = "cut-link-holds-query", failsWith = "The others did not take over")
-    void itsCellIsJoinedByTheOthers(@TempDir File signals) throws Exception {
+    @KnownIssue(name = "cut-link-holds-query", failsWith = NO_TAKEOVER)
+    void itsCellIsJoinedByTheOthersEveryTime(@TempDir Path folder) throws Exception {
+        for (int run = 0; run < 4; run++) {
+            assertTheOthersJoinItsCell(
+                    Files.createTempDirectory(folder, "signals").toFile());
+        }
+    }
+
+    private static void assertTheOthersJoinItsCell(File signals) throws Exception {
         try (var spark = LocalSpark.cluster(EXECUTORS, 1, 1024, Map.of("spark.hypercube.workers", EXECUTORS))) {
             new ExecutorProcesses(spark).awaitGreeted(EXECUTORS);
             var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
@@ -52,11 +61,11 @@ class UnreadableInputTest {
                 context.getPersistentRDDs().values().forEach(scanned -> scanned.unpersist(true));
                 assertDoesNotThrow(() -> loseMapOutputs(signals));
             };
-            var first = assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, fault), "The others did not take over");
+            var first = assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, fault), NO_TAKEOVER);
 
             assertTrue(new File(signals, "struck").exists(), () -> "The fault did not strike: " + first);
-            assertEquals(new Answer(List.of("29999")), first.outcome().answer(), "The tuples of the other executors");
-            first.assertKept();
+            assertEquals(new Answer(List.of("29999")), first.outcome().answer(), NO_TAKEOVER);
+            assertDoesNotThrow(() -> first.assertKept(), NO_TAKEOVER + " within the estimate");
         }
     }
 
