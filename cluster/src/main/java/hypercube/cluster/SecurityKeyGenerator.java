@@ -7,12 +7,14 @@ import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.SecretsFolder;
+import hypercube.gateway.http.ClusterKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -21,8 +23,6 @@ import java.util.stream.Collectors;
 
 /** Makes whichever of a secure cluster's keys are missing, so that an operator may bring its own certificate. */
 public final class SecurityKeyGenerator {
-    private static final String ALIAS = "gateway";
-
     private SecurityKeyGenerator() {}
 
     public static SecretsFolder make(ClusterSpec spec)
@@ -43,39 +43,66 @@ public final class SecurityKeyGenerator {
         if (!Files.exists(secrets.certificate())) {
             certify(spec, secrets);
         }
+        if (!Files.exists(secrets.keyFile())) {
+            // No machine's clock, however wrong, may find it too young or too old.
+            var dates = "-startdate 1970/01/01 -validity 365000";
+            Files.move(generate(secrets, spec.with(DaemonRole.MASTER), dates, secrets.keyPassword()), secrets.keyFile());
+        }
+        Files.writeString(secrets.keyCertificate(), certificate(open(secrets)));
         return secrets;
+    }
+
+    private static KeyStore open(SecretsFolder secrets) throws GeneralSecurityException {
+        try {
+            return KeyStore.getInstance(secrets.keyFile().toFile(), secrets.keyPassword().toCharArray());
+        } catch (IOException | KeyStoreException unreadable) {
+            throw ClusterUsageException.of(
+                    "%s is damaged, or belongs to another %s. Remove it, and make the keys again",
+                    secrets.keyFile(), secrets.secret().getFileName());
+        }
     }
 
     /** One self-signed certificate that names every gateway. */
     private static void certify(ClusterSpec spec, SecretsFolder secrets)
             throws IOException, InterruptedException, GeneralSecurityException {
-        var names = spec.with(DaemonRole.GATEWAY).stream()
+        var password = random();
+        var file = generate(secrets, spec.with(DaemonRole.GATEWAY), "-validity 825", password);
+        try {
+            var store = KeyStore.getInstance(file.toFile(), password.toCharArray());
+            var key = store.getKey(ClusterKey.ALIAS, password.toCharArray());
+            writePrivately(secrets.privateKey(), pem("PRIVATE KEY", key.getEncoded()));
+            Files.writeString(secrets.certificate(), certificate(store));
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    /** A temporary key store with a new key, whose self-signed certificate names those machines. */
+    private static Path generate(SecretsFolder secrets, List<Machine> machines, String dates, String password)
+            throws IOException, InterruptedException {
+        var names = machines.stream()
                 .map(Machine::address)
                 .map(address -> (address.matches("[\\d.]+") ? "ip:" : "dns:") + address)
                 .collect(Collectors.joining(","));
         var file = secrets.folder().resolve("unfinished.p12");
-        var password = random();
+        Files.deleteIfExists(file);
         var keytool = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        var options = "-genkeypair -keyalg EC -validity 825 -dname CN=hypercube -ext bc:c -storepass:env PASSWORD";
-        keytool.command().addAll(List.of(options.split(" ")));
-        keytool.command().addAll(List.of("-alias", ALIAS, "-ext", "san=" + names, "-keystore", file.toString()));
+        var options = "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=hypercube -ext bc:c -storepass:env PASSWORD ";
+        keytool.command().addAll(List.of((options + dates).split(" ")));
+        keytool.command()
+                .addAll(List.of("-alias", ClusterKey.ALIAS, "-ext", "san=" + names, "-keystore", file.toString()));
         keytool.environment().put("PASSWORD", password);
-        try {
-            var process = keytool.redirectErrorStream(true).start();
-            var output = new String(process.getInputStream().readAllBytes(), US_ASCII);
-            if (process.waitFor() != 0) {
-                throw new IOException("keytool failed: " + output);
-            }
-            var store = KeyStore.getInstance(file.toFile(), password.toCharArray());
-            var key = store.getKey(ALIAS, password.toCharArray());
-            writePrivately(secrets.privateKey(), pem("PRIVATE KEY", key.getEncoded()));
-            Files.writeString(
-                    secrets.certificate(),
-                    pem("CERTIFICATE", store.getCertificate(ALIAS).getEncoded()));
-        } finally {
-            Files.deleteIfExists(file);
+        var process = keytool.redirectErrorStream(true).start();
+        var output = new String(process.getInputStream().readAllBytes(), US_ASCII);
+        if (process.waitFor() != 0) {
+            throw new IOException("keytool failed: " + output);
         }
+        return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    }
+
+    private static String certificate(KeyStore store) throws GeneralSecurityException {
+        return pem("CERTIFICATE", store.getCertificate(ClusterKey.ALIAS).getEncoded());
     }
 
     private static String pem(String kind, byte[] bytes) {

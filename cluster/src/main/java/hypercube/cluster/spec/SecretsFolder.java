@@ -2,6 +2,7 @@ package hypercube.cluster.spec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hypercube.gateway.http.ClusterKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,12 +12,34 @@ import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** The folder of a secure cluster's keys. Every machine needs {@link #secret}; only gateways need the others. */
+/** The folder of a secure cluster's keys. Every machine needs {@link #secret} and {@link #keyFile}; only gateways need the others. */
 public record SecretsFolder(Path folder) {
     private static final int SHORTEST = 32;
 
     public Path secret() {
         return folder.resolve("cluster.secret");
+    }
+
+    public Path keyFile() {
+        return folder.resolve("cluster.p12");
+    }
+
+    /** The certificate in {@link #keyFile}, for an operator's browser. */
+    public Path keyCertificate() {
+        return folder.resolve("cluster.crt");
+    }
+
+    public String keyPassword() {
+        return password("tls");
+    }
+
+    public ClusterKey key() {
+        var key = new ClusterKey(keyFile(), keyPassword());
+        if (!Files.isReadable(key.file())) {
+            throw ClusterUsageException.of(
+                    "cannot read %s. Make it once with `hypercube cluster keys` and copy it to every machine", key);
+        }
+        return key;
     }
 
     public Path certificate() {
