@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.KeyStoreException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -44,22 +43,30 @@ public final class SecurityKeyGenerator {
             certify(spec, secrets);
         }
         if (!Files.exists(secrets.keyFile())) {
-            // No machine's clock, however wrong, may find it too young or too old.
-            var dates = "-startdate 1970/01/01 -validity 365000";
-            Files.move(generate(secrets, spec.with(DaemonRole.MASTER), dates, secrets.keyPassword()), secrets.keyFile());
+            makeClusterKey(spec, secrets);
         }
-        Files.writeString(secrets.keyCertificate(), certificate(open(secrets)));
+        // This refuses a key that was made with another secret.
+        secrets.tls();
+        Files.writeString(
+                secrets.keyCertificate(),
+                certificate(KeyStore.getInstance(
+                        secrets.keyFile().toFile(), secrets.keyPassword().toCharArray())));
         return secrets;
     }
 
-    private static KeyStore open(SecretsFolder secrets) throws GeneralSecurityException {
-        try {
-            return KeyStore.getInstance(secrets.keyFile().toFile(), secrets.keyPassword().toCharArray());
-        } catch (IOException | KeyStoreException unreadable) {
-            throw ClusterUsageException.of(
-                    "%s is damaged, or belongs to another %s. Remove it, and make the keys again",
-                    secrets.keyFile(), secrets.secret().getFileName());
+    private static void makeClusterKey(ClusterSpec spec, SecretsFolder secrets)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        // No machine's clock, however wrong, may find it too young or too old.
+        var dates = "-startdate 1970/01/01 -validity 365000";
+        var file = generate(secrets, spec.with(DaemonRole.MASTER), dates, secrets.keyPassword());
+        var password = secrets.keyPassword().toCharArray();
+        var store = KeyStore.getInstance(file.toFile(), password);
+        // ZooKeeper trusts only a certificate that has an entry of its own.
+        store.setCertificateEntry("trusted", store.getCertificate(ClusterKey.ALIAS));
+        try (var out = Files.newOutputStream(file)) {
+            store.store(out, password);
         }
+        Files.move(file, secrets.keyFile());
     }
 
     /** One self-signed certificate that names every gateway. */
@@ -88,7 +95,8 @@ public final class SecurityKeyGenerator {
         Files.deleteIfExists(file);
         var keytool = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        var options = "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=hypercube -ext bc:c -storepass:env PASSWORD ";
+        var options =
+                "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=hypercube -ext bc:c -storepass:env PASSWORD ";
         keytool.command().addAll(List.of((options + dates).split(" ")));
         keytool.command()
                 .addAll(List.of("-alias", ClusterKey.ALIAS, "-ext", "san=" + names, "-keystore", file.toString()));

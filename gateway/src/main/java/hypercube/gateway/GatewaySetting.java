@@ -74,7 +74,8 @@ public enum GatewaySetting {
             "gateway.supervisors",
             "",
             "The `host:port` of the other gateways' supervisors, which know of their crashes, with commas between."),
-    SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "What those supervisors must be shown."),
+    SUPERVISOR_KEY("gateway.supervisorKey", "", "A PKCS12 file with the TLS key that those supervisors have too."),
+    SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "That file's password."),
     QUERIES(
             "gateway.queries",
             "",

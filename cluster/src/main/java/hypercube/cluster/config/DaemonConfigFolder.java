@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 
 /** The files that one daemon reads. They are written afresh before each start, so a wiped or old disk cannot matter. */
@@ -23,15 +22,6 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
 
     Path options() {
         return path().resolve("jvm.options");
-    }
-
-    /** Empty unless the daemon must log in to ZooKeeper. */
-    Optional<Path> logins() {
-        return context.spec()
-                .secrets()
-                .filter(any -> List.of(DaemonRole.ZOOKEEPER, DaemonRole.FAILOVER, DaemonRole.MASTER, DaemonRole.GATEWAY)
-                        .contains(role))
-                .map(any -> path().resolve("logins.conf"));
     }
 
     public void write() throws IOException {
@@ -58,11 +48,6 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
                     Files.createDirectories(path().resolve("webapps").resolve(pages));
                 }
             }
-        }
-        if (logins().isPresent()) {
-            Files.writeString(
-                    logins().get(),
-                    ZooKeeperSettings.logins(context.spec().secrets().orElseThrow()));
         }
         HdfsSettings.of(context, role).writeXml(path().resolve("core-site.xml"));
         Files.createSymbolicLink(path().resolve("hdfs-site.xml"), Path.of("core-site.xml"));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -31,6 +32,12 @@ final class DaemonSettings {
     DaemonSettings setAll(Map<String, String> others) {
         values.putAll(others);
         return this;
+    }
+
+    List<String> asJvmOptions(String prefix) {
+        return values.entrySet().stream()
+                .map(entry -> "-D" + prefix + entry.getKey() + "=" + entry.getValue())
+                .toList();
     }
 
     Configuration addTo(Configuration hadoop) {

@@ -94,10 +94,14 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         if (runsOnHdfs(role)) {
             context.hdfsPasswords().ifPresent(passwords -> options.addAll(passwords.daemonOptions()));
         }
-        new DaemonConfigFolder(context, role)
-                .logins()
-                .ifPresent(file -> options.addAll(
-                        List.of("-Djava.security.auth.login.config=" + file, "-Dzookeeper.fips-mode=false")));
+        context.spec()
+                .secrets()
+                .ifPresent(secrets -> options.addAll(
+                        switch (role) {
+                            case FAILOVER, MASTER, GATEWAY -> ZooKeeperSettings.clientOptions(secrets);
+                            case EXECUTOR -> SparkSettings.keyOptions(secrets);
+                            default -> List.of();
+                        }));
         options.addAll(
                 switch (role) {
                     // Tiles and indexes are large arrays that are probed at random: throughput and few TLB misses.

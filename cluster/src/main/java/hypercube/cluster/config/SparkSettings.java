@@ -2,17 +2,33 @@ package hypercube.cluster.config;
 
 import static java.util.stream.Collectors.joining;
 
-import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
+import hypercube.cluster.spec.SecretsFolder;
+import java.util.List;
 
 /** Spark's masters and workers, and the gateways that drive them. */
 public final class SparkSettings {
     private static final String EXECUTOR_JAVA_OPTIONS = "spark.executor.extraJavaOptions";
     private static final String PASSWORD_FILTER = PasswordFilter.class.getName();
 
+    /** Spark serves pages with TLS so far above their port, which then only redirects. */
+    private static final int TLS_PORT_OFFSET = 400;
+
     private SparkSettings() {}
+
+    /** The host and port of the pages of this machine's master. */
+    public static String masterPages(NodeContext context) {
+        int offset = context.spec().secrets().isPresent() ? TLS_PORT_OFFSET : 0;
+        return context.machine().address() + ":" + (context.spec().port(Port.MASTER_WEB) + offset);
+    }
+
+    /** For an executor's JVM, which would otherwise look for the key where its gateway's machine has it. */
+    static List<String> keyOptions(SecretsFolder secrets) {
+        return List.of(
+                "-Dspark.ssl.rpc.keyStore=" + secrets.keyFile(), "-Dspark.ssl.rpc.trustStore=" + secrets.keyFile());
+    }
 
     public static String masterUrl(NodeContext context) {
         return "spark://" + context.spec().endpoints(DaemonRole.MASTER, Port.MASTER);
@@ -41,7 +57,8 @@ public final class SparkSettings {
                 .set("spark.worker.cleanup.enabled", true)
                 .set("spark.worker.ui.retainedExecutors", 10);
         spec.secrets()
-                .ifPresent(secrets -> settings.set("spark.ui.filters", PASSWORD_FILTER)
+                .ifPresent(secrets -> encrypt(settings, "standalone", secrets)
+                        .set("spark.ui.filters", PASSWORD_FILTER)
                         .set("spark." + PASSWORD_FILTER + ".param.password", secrets.webAuthorization()));
         return settings.setAll(spec.sparkSettings());
     }
@@ -108,11 +125,12 @@ public final class SparkSettings {
                         context.others(DaemonRole.GATEWAY).stream()
                                 .map(other -> spec.endpoint(other, Port.NODE))
                                 .collect(joining(",")))
-                .set("spark.hypercube.gateway.supervisorPassword", NodeStatusClient.password(spec))
                 .set("spark.hypercube.gateway.secure", spec.secrets().isPresent());
         spec.secrets()
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())
                         .set("spark.hypercube.gateway.tls.key", secrets.privateKey())
+                        .set("spark.hypercube.gateway.supervisorKey", secrets.keyFile())
+                        .set("spark.hypercube.gateway.supervisorPassword", secrets.keyPassword())
                         .set("spark.hypercube.gateway.adminTokenFile", secrets.operatorToken()));
         // The operator's options come after that file and never replace it, since it also selects the executor's build.
         var javaOptions = ExecutorOptions.argumentFor(context.build()) + " "
@@ -134,8 +152,23 @@ public final class SparkSettings {
         var settings = new DaemonSettings().set("spark.port.maxRetries", 3).set("spark.rpc.io.backLog", 4096);
         context.spec()
                 .secrets()
-                .ifPresent(secrets -> settings.set("spark.authenticate", true)
+                .ifPresent(secrets -> encrypt(settings, "rpc", secrets)
+                        .set("spark.ssl.rpc.trustStore", secrets.keyFile())
+                        .set("spark.ssl.rpc.trustStorePassword", secrets.keyPassword())
+                        // Spark prefers ChaCha20, for which Java 17 does not use the processor's own instructions.
+                        .set("spark.ssl.rpc.enabledAlgorithms", "TLS_AES_128_GCM_SHA256")
+                        // Spark's TLS proves only the server. The client then proves itself inside it.
+                        .set("spark.authenticate", true)
                         .set("spark.authenticate.secret", secrets.password("spark")));
         return settings;
+    }
+
+    private static DaemonSettings encrypt(DaemonSettings settings, String part, SecretsFolder secrets) {
+        var prefix = "spark.ssl." + part + ".";
+        return settings.set(prefix + "enabled", true)
+                .set(prefix + "protocol", "TLSv1.3")
+                .set(prefix + "keyStore", secrets.keyFile())
+                .set(prefix + "keyStorePassword", secrets.keyPassword())
+                .set(prefix + "keyPassword", secrets.keyPassword());
     }
 }

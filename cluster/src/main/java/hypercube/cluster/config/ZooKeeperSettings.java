@@ -5,6 +5,8 @@ import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import hypercube.cluster.spec.SecretsFolder;
+import hypercube.gateway.http.ClusterKey;
+import java.util.List;
 
 /** ZooKeeper, which holds only who leads and which workers a master knows: nothing that cannot be made again. */
 public final class ZooKeeperSettings {
@@ -18,23 +20,32 @@ public final class ZooKeeperSettings {
                 - spec.with(DaemonRole.ZOOKEEPER).indexOf(member);
     }
 
-    /** The logins, in JAAS's syntax, by which members know each other and their clients. */
-    static String logins(SecretsFolder secrets) {
-        return """
-                Server { %1$s user_hypercube="%2$s"; };
-                Client { %1$s username="hypercube" password="%2$s"; };
-                QuorumServer { %1$s user_hypercube="%2$s"; };
-                QuorumLearner { %1$s username="hypercube" password="%2$s"; };
-                """.formatted(
-                        "org.apache.zookeeper.server.auth.DigestLoginModule required", secrets.password("zookeeper"));
+    /** For the JVM of a client. Spark's masters have no other way to set up theirs. */
+    static List<String> clientOptions(SecretsFolder secrets) {
+        return tls(new DaemonSettings(), "ssl.", secrets)
+                .set("client.secure", true)
+                .set("sasl.client", false)
+                .set("clientCnxnSocket", "org.apache.zookeeper.ClientCnxnSocketNetty")
+                .asJvmOptions("zookeeper.");
+    }
+
+    /** Both ends show the cluster's key, and trust no other. */
+    private static DaemonSettings tls(DaemonSettings settings, String prefix, SecretsFolder secrets) {
+        for (var store : List.of("keyStore.", "trustStore.")) {
+            settings.set(prefix + store + "location", secrets.keyFile())
+                    .set(prefix + store + "password", secrets.keyPassword())
+                    .set(prefix + store + "type", ClusterKey.TYPE);
+        }
+        return settings.set(prefix + "hostnameVerification", false).set(prefix + "clientAuth", "need");
     }
 
     static DaemonSettings of(NodeContext context) {
         var spec = context.spec();
+        var clientPort = spec.secrets().isPresent() ? "secureClientPort" : "clientPort";
         var settings = new DaemonSettings()
                 .set("dataDir", context.folders().of(DaemonRole.ZOOKEEPER))
-                .set("clientPortAddress", context.machine().address())
-                .set("clientPort", spec.port(Port.ZOOKEEPER))
+                .set(clientPort + "Address", context.machine().address())
+                .set(clientPort, spec.port(Port.ZOOKEEPER))
                 .millis("tickTime", spec.patience().dividedBy(TICKS_OF_PATIENCE))
                 .set("initLimit", TICKS_OF_PATIENCE)
                 .set("syncLimit", TICKS_OF_PATIENCE / 3)
@@ -47,14 +58,11 @@ public final class ZooKeeperSettings {
                 .set("autopurge.purgeInterval", 1)
                 .set("admin.enableServer", false)
                 .set("4lw.commands.whitelist", "srvr");
-        if (spec.secrets().isPresent()) {
-            // A master revives whatever Java objects it finds here, so writing to ZooKeeper is as good as running code.
-            settings.set("authProvider.sasl", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider")
-                    .set("sessionRequireClientSASLAuth", true)
-                    .set("quorum.auth.enableSasl", true)
-                    .set("quorum.auth.learnerRequireSasl", true)
-                    .set("quorum.auth.serverRequireSasl", true);
-        }
+        // A master revives whatever Java objects it finds here, so writing to ZooKeeper is as good as running code.
+        spec.secrets()
+                .ifPresent(secrets -> tls(tls(settings, "ssl.", secrets), "ssl.quorum.", secrets)
+                        .set("sslQuorum", true)
+                        .set("serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory"));
 
         for (var member : spec.with(DaemonRole.ZOOKEEPER)) {
             settings.set(

@@ -48,7 +48,8 @@ public final class MasterDaemon implements Daemon {
                 context.spec()
                         .secrets()
                         .map(secrets -> Map.of("Authorization", secrets.webAuthorization()))
-                        .orElse(Map.of()));
+                        .orElse(Map.of()),
+                context.spec().tls());
     }
 
     /** Empty unless this master leads. */
@@ -88,7 +89,7 @@ public final class MasterDaemon implements Daemon {
         Optional<LiveMembers> current = Optional.empty();
         String status;
         try {
-            var state = http.json(context.endpoint(Port.MASTER_WEB) + "/json/");
+            var state = http.json(SparkSettings.masterPages(context) + "/json/");
             status = state.path("status").asText();
             current = status.equals("ALIVE") ? Optional.of(members(state)) : Optional.empty();
         } finally {

@@ -13,10 +13,11 @@ import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 
@@ -26,6 +27,7 @@ public final class ZooKeeperDaemon implements Daemon {
     private final QuorumView quorum;
     private final Path folder;
     private final JournalDirectory journal;
+    private final SocketFactory sockets;
     private volatile boolean founding;
     /** The last start has not got as far as answering. */
     private boolean unproven;
@@ -39,6 +41,10 @@ public final class ZooKeeperDaemon implements Daemon {
                 context.spec().patience().multipliedBy(2));
         this.folder = context.folders().of(DaemonRole.ZOOKEEPER);
         this.journal = JournalDirectory.of(context);
+        this.sockets = context.spec()
+                .tls()
+                .<SocketFactory>map(SSLContext::getSocketFactory)
+                .orElseGet(SocketFactory::getDefault);
     }
 
     @Override
@@ -74,7 +80,7 @@ public final class ZooKeeperDaemon implements Daemon {
     @Override
     public DaemonHealth examine() throws IOException {
         int timeoutMillis = (int) context.spec().patience().dividedBy(2).toMillis();
-        try (var socket = new Socket()) {
+        try (var socket = sockets.createSocket()) {
             socket.connect(
                     new InetSocketAddress(
                             context.machine().address(), context.spec().port(Port.ZOOKEEPER)),

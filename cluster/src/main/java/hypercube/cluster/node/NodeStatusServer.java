@@ -1,9 +1,7 @@
 package hypercube.cluster.node;
 
-import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.daemon.GatewayDaemon;
@@ -25,7 +23,6 @@ import hypercube.gateway.http.SmallHttpServer;
 import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -42,7 +39,6 @@ final class NodeStatusServer {
     private final Map<DaemonRole, DaemonSupervisor> daemons;
     private final ClusterFileWatcher latest;
     private final SmallHttpServer server;
-    private final byte[] password;
     /** By method and path, which ends with a slash if an argument follows. */
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
@@ -55,8 +51,8 @@ final class NodeStatusServer {
         this.context = context;
         this.daemons = daemons;
         this.latest = latest;
-        this.password = NodeStatusClient.password(context.spec()).getBytes(UTF_8);
-        this.server = new SmallHttpServer(address, context.spec().patience(), this::route);
+        this.server = new SmallHttpServer(
+                address, context.spec().patience(), context.spec().tls(), this::route);
     }
 
     static NodeStatusServer bind(
@@ -172,10 +168,6 @@ final class NodeStatusServer {
     }
 
     private HttpAnswer route(SmallHttpServer.Request request) throws Exception {
-        var shown = request.header().apply(NodeStatusClient.PASSWORD_HEADER);
-        if (!MessageDigest.isEqual(password, shown.getBytes(UTF_8))) {
-            return HttpAnswer.empty(HTTP_FORBIDDEN);
-        }
         var asked = request.method() + " " + request.path();
         int split = routes.containsKey(asked) ? asked.length() : asked.lastIndexOf('/') + 1;
         var route = routes.get(asked.substring(0, split));

@@ -14,10 +14,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 
 /** Small requests with a time limit, from a JVM that must stay small. Any answer but success is an IOException. */
-public record HttpRequests(Duration timeout, Map<String, String> headers) {
+public record HttpRequests(Duration timeout, Map<String, String> headers, Optional<SSLContext> tls) {
     public static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Without TLS. */
+    public HttpRequests(Duration timeout, Map<String, String> headers) {
+        this(timeout, headers, Optional.empty());
+    }
 
     /** The server is there, and says why it cannot serve now. */
     public static final class Unavailable extends IOException {
@@ -45,7 +53,9 @@ public record HttpRequests(Duration timeout, Map<String, String> headers) {
     }
 
     private InputStream open(String method, String url) throws IOException {
-        var connection = (HttpURLConnection) new URL("http://" + url).openConnection(Proxy.NO_PROXY);
+        var connection = (HttpURLConnection)
+                new URL((tls.isPresent() ? "https://" : "http://") + url).openConnection(Proxy.NO_PROXY);
+        tls.ifPresent(context -> ((HttpsURLConnection) connection).setSSLSocketFactory(context.getSocketFactory()));
         connection.setRequestMethod(method);
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) timeout.toMillis());

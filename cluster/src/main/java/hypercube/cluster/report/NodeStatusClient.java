@@ -4,7 +4,6 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
-import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,8 +18,6 @@ import java.util.function.Predicate;
 
 /** Asks machines' supervisors, all at once. A machine that does not answer in time is left out of the result. */
 public final class NodeStatusClient {
-    public static final String PASSWORD_HEADER = SupervisorClient.PASSWORD_HEADER;
-
     private final ClusterSpec spec;
     private final HttpRequests http;
     private final ExecutorService askers = Executors.newCachedThreadPool(task -> {
@@ -31,12 +28,7 @@ public final class NodeStatusClient {
 
     public NodeStatusClient(ClusterSpec spec) {
         this.spec = spec;
-        this.http = new HttpRequests(spec.patience().dividedBy(4), Map.of(PASSWORD_HEADER, password(spec)));
-    }
-
-    /** What supervisors show each other; empty in a cluster without secrets. */
-    public static String password(ClusterSpec spec) {
-        return spec.secrets().map(secrets -> secrets.password("node")).orElse("");
+        this.http = new HttpRequests(spec.patience().dividedBy(4), Map.of(), spec.tls());
     }
 
     public Map<Machine, NodeReport> reports(List<Machine> machines) {

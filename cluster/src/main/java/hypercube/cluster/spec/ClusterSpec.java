@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 
 /**
  * A whole cluster, as its file describes it.
@@ -82,6 +83,11 @@ public record ClusterSpec(
     public MachineFolders folders(Machine machine) {
         return new MachineFolders(
                 data.resolve(machine.name()), scratch.orElse(data).resolve(machine.name()));
+    }
+
+    /** Empty unless the cluster is secure. */
+    public Optional<SSLContext> tls() {
+        return secrets.map(SecretsFolder::tls);
     }
 
     /** How often to look at something that is about to change. A large cluster asks its few leaders less often. */

@@ -11,6 +11,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.SSLContext;
 
 /** The folder of a secure cluster's keys. Every machine needs {@link #secret} and {@link #keyFile}; only gateways need the others. */
 public record SecretsFolder(Path folder) {
@@ -40,6 +41,15 @@ public record SecretsFolder(Path folder) {
                     "cannot read %s. Make it once with `hypercube cluster keys` and copy it to every machine", key);
         }
         return key;
+    }
+
+    public SSLContext tls() {
+        var key = key();
+        try {
+            return key.context();
+        } catch (IllegalArgumentException unreadable) {
+            throw ClusterUsageException.of("%s is damaged, or belongs to another %s", key, secret().getFileName());
+        }
     }
 
     public Path certificate() {

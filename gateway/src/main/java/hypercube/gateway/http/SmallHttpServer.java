@@ -15,7 +15,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -31,18 +30,23 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.stream.ChunkedNioFile;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
 
 /**
  * Answers one request without a body on each connection. Silence on these ports is taken for death, so no caller may
@@ -58,8 +62,7 @@ public final class SmallHttpServer implements AutoCloseable {
     private static final int THREADS = 64;
     private static final Duration LONGEST_ANSWER = Duration.ofMinutes(10);
 
-    /** {@code header} gives the value of the header with a name, or the empty string. */
-    public record Request(String method, String path, UnaryOperator<String> header) {}
+    public record Request(String method, String path) {}
 
     /** Is called on several threads, and may block. An exception becomes status 500. */
     public interface Handler {
@@ -67,6 +70,7 @@ public final class SmallHttpServer implements AutoCloseable {
     }
 
     private final Duration longestRequest;
+    private final Optional<SSLContext> tls;
     private final Handler handler;
     private final EventLoopGroup loop =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http-io", true), NioIoHandler.newFactory());
@@ -86,8 +90,12 @@ public final class SmallHttpServer implements AutoCloseable {
      * Takes the port. Callers wait until {@link #start}.
      *
      * @param longestRequest how long a caller has to send its request
+     * @param tls if present, only callers whose certificates it trusts are served
      */
-    public SmallHttpServer(InetSocketAddress address, Duration longestRequest, Handler handler) throws IOException {
+    public SmallHttpServer(
+            InetSocketAddress address, Duration longestRequest, Optional<SSLContext> tls, Handler handler)
+            throws IOException {
+        this.tls = tls;
         this.longestRequest = longestRequest;
         this.handler = handler;
         threads.allowCoreThreadTimeOut(true);
@@ -116,7 +124,7 @@ public final class SmallHttpServer implements AutoCloseable {
         listener.config().setAutoRead(true);
     }
 
-    InetSocketAddress address() {
+    public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
     }
 
@@ -132,12 +140,23 @@ public final class SmallHttpServer implements AutoCloseable {
         }
         connections.add(connection);
         connection.closeFuture().addListener(closed -> connections.remove(connection));
+        tls.ifPresent(context -> {
+            var engine = context.createSSLEngine();
+            engine.setUseClientMode(false);
+            engine.setNeedClientAuth(true);
+            // Every question is a new connection, and only this version resumes a session without a key exchange.
+            engine.setEnabledProtocols(new String[] {"TLSv1.2"});
+            var encryption = new SslHandler(engine, threads);
+            encryption.setHandshakeTimeoutMillis(longestRequest.toMillis());
+            connection.pipeline().addLast(encryption);
+        });
         connection
                 .pipeline()
                 .addLast(
                         new SizeLimit(),
                         new HttpServerCodec(MOST_BYTES, MOST_BYTES, MOST_BYTES),
                         new HttpObjectAggregator(0, true),
+                        new ChunkedWriteHandler(),
                         new Exchange(connection));
     }
 
@@ -209,9 +228,8 @@ public final class SmallHttpServer implements AutoCloseable {
                 send(HttpAnswer.empty(HTTP_BAD_REQUEST));
                 return;
             }
-            var headers = message.headers();
             var request = new Request(
-                    message.method().name(), URI.create(message.uri()).getPath(), name -> headers.get(name, ""));
+                    message.method().name(), URI.create(message.uri()).getPath());
             threads.execute(() -> {
                 try {
                     send(handler.answer(request));
@@ -231,9 +249,12 @@ public final class SmallHttpServer implements AutoCloseable {
                 var body = text.body().getBytes(UTF_8);
                 send(text.status(), text.contentType(), body.length, Unpooled.wrappedBuffer(body));
             } else if (answer instanceof HttpAnswer.Download download) {
-                var file = download.file().toFile();
-                long length = file.length();
-                send(HTTP_OK, "application/octet-stream", length, new DefaultFileRegion(file, 0, length));
+                try {
+                    var file = new ChunkedNioFile(download.file().toFile());
+                    send(HTTP_OK, "application/octet-stream", file.length(), file);
+                } catch (IOException unreadable) {
+                    throw new UncheckedIOException(unreadable);
+                }
             }
         }
 

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.http.ClusterKey;
 import hypercube.gateway.quarantine.QuarantineEntry.Verdict;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -91,17 +92,20 @@ public final class Quarantine {
         this.folder = new QuarantineFolder(folder);
         term = GatewaySetting.QUARANTINE.duration(conf);
         longestWait = GatewaySetting.QUEUE_WAIT.duration(conf);
-        var http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .build();
-        String password = GatewaySetting.SUPERVISOR_PASSWORD.find(conf).orElse("");
+        var tls = GatewaySetting.SUPERVISOR_KEY
+                .find(conf)
+                .map(file -> new ClusterKey(Path.of(file), GatewaySetting.SUPERVISOR_PASSWORD.text(conf)).context());
+        var builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        tls.ifPresent(builder::sslContext);
+        var http = builder.build();
+        String scheme = tls.isPresent() ? "https://" : "http://";
         Duration timeout = GatewaySetting.PATIENCE.duration(conf).dividedBy(5);
         supervisors = Splitter.on(',')
                 .trimResults()
                 .omitEmptyStrings()
                 .splitToStream(GatewaySetting.SUPERVISORS.find(conf).orElse(""))
-                .map(address -> new SupervisorClient(http, address, password, timeout))
+                .map(address -> new SupervisorClient(http, scheme + address, timeout))
                 .toList();
         var pings = Executors.newScheduledThreadPool(
                 supervisors.size(),

@@ -22,21 +22,19 @@ import org.slf4j.LoggerFactory;
  * its entries are taken from its last report, so that they outlive the machine.
  */
 public final class SupervisorClient {
-    public static final String PASSWORD_HEADER = "Hypercube-Password";
     public static final String PATH = "quarantine/";
 
     private final HttpClient http;
     private final String address;
-    private final String password;
     private final Duration timeout;
     private final Map<String, QuarantineEntry> lastEntries = new ConcurrentHashMap<>();
     private volatile long lastReportNanos = System.nanoTime();
     private volatile boolean silent;
 
-    SupervisorClient(HttpClient http, String address, String password, Duration timeout) {
+    /** @param address with its scheme, host and port */
+    SupervisorClient(HttpClient http, String address, Duration timeout) {
         this.http = http;
         this.address = address;
-        this.password = password;
         this.timeout = timeout;
     }
 
@@ -78,9 +76,8 @@ public final class SupervisorClient {
     }
 
     private CompletableFuture<Optional<SupervisorReport>> ask(String method, String fingerprint) {
-        var request = HttpRequest.newBuilder(URI.create("http://" + address + "/" + PATH + fingerprint))
+        var request = HttpRequest.newBuilder(URI.create(address + "/" + PATH + fingerprint))
                 .method(method, HttpRequest.BodyPublishers.noBody())
-                .header(PASSWORD_HEADER, password)
                 .timeout(timeout)
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())

@@ -41,7 +41,7 @@ final class StatusServer {
                 page(HTTP_OK, metrics(serverContext) + gauges(GatewayNights.gauges()) + gauges(store.gauges()));
             default -> HttpAnswer.empty(HTTP_NOT_FOUND);
         };
-        new SmallHttpServer(address, LONGEST_REQUEST, pages).start();
+        new SmallHttpServer(address, LONGEST_REQUEST, Optional.empty(), pages).start();
     }
 
     private static HttpAnswer page(int status, String text) {

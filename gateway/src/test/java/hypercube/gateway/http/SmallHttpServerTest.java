@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
@@ -46,7 +47,7 @@ class SmallHttpServerTest {
         for (int i = 0; i < SmallHttpServer.MOST_CONNECTIONS + 100; i++) {
             send(i % 2 == 0 ? UNFINISHED : "POST /ready HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
         }
-        assertTrue(read(send(FINISHED)).endsWith("GET /ready ann"));
+        assertTrue(read(send(FINISHED)).endsWith("GET /ready"));
         assertEquals("", read(oldest));
     }
 
@@ -80,7 +81,7 @@ class SmallHttpServerTest {
     void aLongRequestIsServedOrToldThatItIsTooLong() throws IOException {
         start(FOR_EVER, SmallHttpServerTest::echo);
         String request = "GET /ready HTTP/1.1\r\nCookie: %s\r\nName: ann\r\n\r\n";
-        assertTrue(read(send(request.formatted("c".repeat(8000)))).endsWith("GET /ready ann"));
+        assertTrue(read(send(request.formatted("c".repeat(8000)))).endsWith("GET /ready"));
         assertTrue(read(send(request.formatted("c".repeat(200_000)))).startsWith("HTTP/1.1 431"));
     }
 
@@ -105,20 +106,17 @@ class SmallHttpServerTest {
     void aPortThatIsTakenIsRefused() throws IOException {
         start(FOR_EVER, SmallHttpServerTest::echo);
         assertThrows(
-                IOException.class, () -> new SmallHttpServer(server.address(), FOR_EVER, SmallHttpServerTest::echo));
+                IOException.class,
+                () -> new SmallHttpServer(server.address(), FOR_EVER, Optional.empty(), SmallHttpServerTest::echo));
     }
 
     private static HttpAnswer echo(SmallHttpServer.Request request) {
-        return new HttpAnswer.Text(
-                200,
-                "text/plain",
-                String.join(
-                        " ", request.method(), request.path(), request.header().apply("name")));
+        return new HttpAnswer.Text(200, "text/plain", String.join(" ", request.method(), request.path()));
     }
 
     private void start(Duration longestRequest, SmallHttpServer.Handler handler) throws IOException {
         server = new SmallHttpServer(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), longestRequest, handler);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), longestRequest, Optional.empty(), handler);
         server.start();
     }
 

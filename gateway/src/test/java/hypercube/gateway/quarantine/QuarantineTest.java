@@ -122,8 +122,7 @@ class QuarantineTest {
                             .version(HttpClient.Version.HTTP_1_1)
                             .proxy(HttpClient.Builder.NO_PROXY)
                             .build(),
-                    "127.0.0.1:" + supervisor.getAddress().getPort(),
-                    "",
+                    "http://127.0.0.1:" + supervisor.getAddress().getPort(),
                     Duration.ofMinutes(5));
             client.ping();
             assertTrue(client.gatewayIsReady());
