@@ -62,6 +62,8 @@ public final class ZooKeeperSettings {
         spec.secrets()
                 .ifPresent(secrets -> tls(tls(settings, "ssl.", secrets), "ssl.quorum.", secrets)
                         .set("sslQuorum", true)
+                        // Otherwise it opens the key store again for each connection.
+                        .set("ssl.authProvider", "x509")
                         .set("serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory"));
 
         for (var member : spec.with(DaemonRole.ZOOKEEPER)) {

@@ -90,8 +90,8 @@ public record ClusterSpec(
         return secrets.map(SecretsFolder::tls);
     }
 
-    /** How often to look at something that is about to change. A large cluster asks its few leaders less often. */
+    /** How often to look at something that is about to change. A large cluster asks its few leaders less often, above all over TLS. */
     public Duration pollInterval() {
-        return Duration.ofMillis(250 + 3L * machines.size());
+        return Duration.ofMillis(250 + (secrets.isPresent() ? 8L : 3L) * machines.size());
     }
 }
