@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -138,13 +139,25 @@ public final class BatchFuzzer {
     private Map<Case, Failed> runBatch(
             String name, Engines engines, List<Case> trials, boolean losesAnExecutor, Dice dice) throws Exception {
         var hearings = trials.stream().map(trial -> announce(engines, trial)).toList();
-        var verdicts = hearings.stream().map(analysts::submit).toList();
+        // However quick the queries are, the last quarter of them meets the loss.
+        var loss = new CountDownLatch(losesAnExecutor ? 1 : 0);
+        var verdicts = new ArrayList<Future<Verdict>>();
+        for (var hearing : hearings) {
+            boolean isHeld = verdicts.size() >= hearings.size() * 3 / 4;
+            verdicts.add(analysts.submit(() -> {
+                if (isHeld) loss.await();
+                return hearing.call();
+            }));
+        }
         // The first queries wait for the layout, so a loss among them strikes while that is built.
         int lossBefore = dice.chance(0.3) ? 0 : dice.between(1, trials.size() / 2);
         var aim = new Dice(dice.between(0, 1 << 30));
         var novel = new LinkedHashMap<Case, Failed>();
         for (int query = 0; query < trials.size(); query++) {
-            if (losesAnExecutor && query == lossBefore) killAnExecutor(aim);
+            if (losesAnExecutor && query == lossBefore) {
+                killAnExecutor(aim);
+                loss.countDown();
+            }
             var verdict = await(verdicts.get(query));
             int alike = tally.record(name + ", query " + query, trials.get(query), verdict);
             if (verdict instanceof Failed failed && alike <= Fuzzer.REPRODUCTIONS_PER_KIND)
