@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.error.ErrorCode;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +114,21 @@ class LostManifestTest {
         restored.store().restore(backup(), Optional.empty());
         assertEquals(8, append(restored.store(), "eighth").number());
         assertEquals(List.of("[8]"), restored.rows("SELECT sum(x) FROM t"));
+    }
+
+    /** The files of earlier builds record only their load. */
+    @Test
+    void aLoadKeepsTheNumberOfTheOneVersionThatWasGivenUp() throws IOException {
+        String load = append(it.store()).load();
+        append(it.store());
+        it.store().expire(new RetentionPolicy(1, Duration.ZERO));
+        Files.writeString(versions.resolve("4"), "given up");
+        assertEquals(4, new VersionHistory(it.disk()).numberOf(load));
+        Files.writeString(versions.resolve("2"), "given up");
+        assertFails(
+                ErrorCode.CORRUPT_STORE,
+                "[4, 2], which were given up",
+                () -> new VersionHistory(it.disk()).numberOf(load));
     }
 
     @Test

@@ -65,6 +65,8 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                 throw mistake("There is no view %s.".formatted(draft.name()));
             }
             draft.drop();
+        } else if (plan.exists(part -> part instanceof MergeIntoTable merge && merge.withSchemaEvolution())) {
+            throw mistake("A MERGE cannot add columns, so leave out WITH SCHEMA EVOLUTION. A load with --evolve can.");
         } else {
             declaredColumns().forEach(ChangeStatement::requireNoLength);
             SparkInternals.carryOut(session, plan);

@@ -10,6 +10,7 @@ import hypercube.gateway.client.SessionFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -339,6 +340,44 @@ class ChangesTest {
                 rows("CALL show('SELECT note, count(*) FROM t WHERE note = :note GROUP BY 1')"));
         SessionFactory.call(session, "DELETE FROM t WHERE id < :n", Map.of("n", 11));
         assertEquals("[11]", rows("SELECT id FROM t"));
+    }
+
+    @Test
+    void aNotNullInsideAColumnIsAConstraintToo() {
+        for (String type : List.of("STRUCT<fee: BIGINT NOT NULL>", "MAP<INT, ARRAY<STRUCT<s: STRING NOT NULL>>>")) {
+            assertRefused(ErrorCode.BAD_SQL, "constraints", "CREATE OR REPLACE TABLE n (c %s)".formatted(type));
+        }
+        rows("CREATE OR REPLACE TABLE n AS SELECT named_struct('fee', 1) AS s, array(1) AS a");
+        rows("INSERT INTO n VALUES (named_struct('fee', NULL), array(NULL))");
+        assertEquals("[{1},[1]] [{null},[null]]", rows("SELECT string(s), string(a) FROM n"));
+    }
+
+    @Test
+    void textThatIsNotUtf8IsFound() {
+        String latin = "CAST(X'4DFC6C6C6572' AS STRING)";
+        rows("CREATE OR REPLACE TABLE l AS SELECT %s AS name FROM range(100)".formatted(latin));
+        for (String test : List.of(
+                "= %s",
+                ">= %s", "<=> %s", "IN (%s, 'a')", "IN (%s, 'a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j', 'k')")) {
+            assertEquals("[100]", rows("SELECT count(*) FROM l WHERE name " + test.formatted(latin)), test);
+        }
+        rows("DELETE FROM l WHERE name = " + latin);
+        assertEquals("", rows("FROM l"));
+    }
+
+    @Test
+    void aColumnThatSparkWouldOverwriteStopsTheStatement() {
+        rows("CREATE OR REPLACE TABLE o AS SELECT id, 40 AS __row_operation FROM range(0, 2, 1, 1)");
+        assertRefused(ErrorCode.BAD_SQL, "__row_operation", "DELETE FROM o WHERE id % 2 = 1");
+        assertRefused(ErrorCode.BAD_SQL, "__row_operation", "UPDATE o SET id = 5 WHERE id = 1");
+        assertEquals("[0,40] [1,40]", rows("FROM o"));
+    }
+
+    @Test
+    void aMergeDoesNotPretendToAddColumns() {
+        assertRefused(ErrorCode.BAD_SQL, "SCHEMA EVOLUTION", """
+                MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT 20L AS id, 3 AS day, 'new' AS note, 9 AS fee) s
+                ON t.id = s.id WHEN NOT MATCHED THEN INSERT *""");
     }
 
     @Test

@@ -37,7 +37,10 @@ record DraftTable(TableDraft draft, StructType schema, Optional<SnapshotTable> s
         boolean isPlain = info.partitions().length == 0
                 && info.constraints().length == 0
                 && info.properties().entrySet().stream().allMatch(DraftTable::changesNothing)
-                && Arrays.stream(info.columns()).allMatch(column -> column.nullable() && column.defaultValue() == null);
+                && Arrays.stream(info.columns())
+                        .allMatch(column -> column.nullable()
+                                && column.dataType().equals(column.dataType().asNullable())
+                                && column.defaultValue() == null);
         if (!isPlain) {
             throw new CodedException(
                     ErrorCode.BAD_SQL,

@@ -6,6 +6,7 @@ import hypercube.store.TableDraft;
 import hypercube.store.table.SnapshotContents;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,6 +40,10 @@ import scala.collection.immutable.Seq;
  * their rows. The new files take their place.
  */
 final class FileRewrite implements RowLevelOperation {
+    /** Spark adds these to the rows, and finds them again by name. */
+    private static final Set<String> SPARKS_COLUMNS =
+            Set.of("__row_operation", "__row_id", "__row_from_source", "__row_from_target");
+
     private final TableDraft draft;
     private final SnapshotTable table;
     private final Command command;
@@ -49,6 +54,14 @@ final class FileRewrite implements RowLevelOperation {
     private boolean isNarrowed;
 
     FileRewrite(TableDraft draft, SnapshotTable table, Command command) {
+        for (String column : table.schema().fieldNames()) {
+            if (SPARKS_COLUMNS.contains(column.toLowerCase(Locale.ROOT))) {
+                throw new CodedException(
+                        ErrorCode.BAD_SQL,
+                        "%s has a column named %s, which Spark needs for itself in a %s. Rename it with CREATE OR REPLACE TABLE."
+                                .formatted(draft.name(), column, command));
+            }
+        }
         this.draft = draft;
         this.table = table;
         this.command = command;

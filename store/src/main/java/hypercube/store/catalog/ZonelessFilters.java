@@ -2,9 +2,12 @@ package hypercube.store.catalog;
 
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.unsafe.types.UTF8String;
 import scala.jdk.javaapi.OptionConverters;
 
 /**
@@ -23,7 +26,20 @@ final class ZonelessFilters {
 
     /** Empty if the condition is more than a filter can say. */
     static Optional<Filter> of(Expression condition) {
+        if (condition.exists(ZonelessFilters::hasMalformedText)) {
+            return Optional.empty();
+        }
         return OptionConverters.toJava(SQLConf.withExistingConf(
                 JAVA_TIME, () -> DataSourceStrategy$.MODULE$.translateFilter(condition, true)));
+    }
+
+    /** A filter holds a Java string, which would have other characters in place of the bytes that are not UTF-8. */
+    private static boolean hasMalformedText(Expression part) {
+        return part instanceof Literal literal && isMalformedText(literal.value())
+                || part instanceof InSet list && list.hset().exists(ZonelessFilters::isMalformedText);
+    }
+
+    private static boolean isMalformedText(Object value) {
+        return value instanceof UTF8String text && !text.isValid();
     }
 }

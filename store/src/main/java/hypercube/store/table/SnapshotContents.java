@@ -11,6 +11,11 @@ import org.apache.spark.sql.types.StructType;
 
 /** What a snapshot consists of. */
 public record SnapshotContents(StructType schema, List<File> files, TableTraits traits) {
+    /** No write checks a NOT NULL, so none may be believed. */
+    public SnapshotContents {
+        schema = schema.asNullable();
+    }
+
     public SnapshotContents(StructType schema, List<File> files) {
         this(schema, files, TableTraits.NONE);
     }

@@ -191,13 +191,25 @@ public final class VersionHistory {
         if (known != null) {
             return known;
         }
+        List<Long> givenUp = new ArrayList<>();
         for (long number = latest(); number > 0; number--) {
-            if (unlessGivenUp(number).map(LoadVersion::load).equals(Optional.of(load))) {
+            Optional<LoadVersion> version = unlessGivenUp(number);
+            if (version.isEmpty()) {
+                givenUp.add(number);
+            } else if (version.get().load().equals(load)) {
                 return number;
             }
         }
+        if (givenUp.size() == 1) {
+            return givenUp.get(0);
+        }
+        String cause = givenUp.isEmpty()
+                ? ""
+                : " It is one of the versions %s, which were given up. Restore their manifests, or make the table again with CREATE OR REPLACE TABLE."
+                        .formatted(givenUp);
         throw new CodedException(
-                ErrorCode.CORRUPT_STORE, "No version has the load %s, whose files are in use.".formatted(load));
+                ErrorCode.CORRUPT_STORE,
+                "No version has the load %s, whose files are in use.%s".formatted(load, cause));
     }
 
     /** Any version that is known to have been published. */
