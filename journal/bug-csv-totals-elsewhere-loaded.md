@@ -11,4 +11,4 @@ or in three if each sums at least three rows. No word was added to the labels.
 
 **Test.** `CsvExactRowsTest.aFileWithTwoReadingsIsRefusedUntilAnOptionChooses`.
 
-**Cost.** A last row that is such a sum by chance needs `--footer 0`. A round sum under an unknown label, as 60 below 10, 20 and 30, is still a row.
+**Cost.** A last row that is such a sum by chance needs `--footer 0`. Round sums and means have [their own entry](bug-csv-round-totals-and-means.md).

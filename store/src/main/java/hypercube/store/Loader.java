@@ -92,7 +92,7 @@ record Loader(VersionPublisher publisher) {
             }
         }
         for (String column : load.csv().types().fieldNames()) {
-            if (inputs.values().stream().noneMatch(input -> input.hasCsvColumn(column))) {
+            if (inputs.values().stream().noneMatch(input -> input.readsFromText(column))) {
                 throw new CodedException(
                         ErrorCode.BAD_OPTION,
                         "A type is given for the column %s, which no CSV file of the load has.".formatted(column));

@@ -76,6 +76,14 @@ class CsvExactRowsTest {
             a,card,All~c,1.50,11.50~e,2.25,4.25~All,3.75,15.75 ! footer ! 1 ! [c,1.50,11.50] [e,2.25,4.25]
             a;x~c;10,25~d;20,50~e;3,75~Gesamtergebnis;34,50   ! footer ! 1 ! [c,10.25] [d,20.50] [e,3.75]
             a,b,x~c,d,1025~e,f,2050~g,h,375~,合計,3450        ! footer ! 1 ! [c,d,1025] [e,f,2050] [g,h,375]
+            payee,amount~a,10~b,20~c,30~Razem,60              ! footer ! 1 ! [a,10] [b,20] [c,30]
+            a,x~b,10.00~c,20.00~d,30.00~e,60.00               ! footer ! 0 ! [b,10.00] [c,20.00] [d,30.00] [e,60.00]
+            a,x~b,10~c,20~d,30~Average,20                     ! footer ! 1 ! [b,10] [c,20] [d,30]
+            a,x~b,10~c,20~d,40~Promedio,23.3333               ! footer ! 1 ! [b,10] [c,20] [d,40]
+            a,b,x~c,d,1.50~e,f,2.25~Promedio,,1.88            ! footer ! 1 ! [c,d,1.50] [e,f,2.25]
+            "id","memo"~"1",7,~"2",8,                         ! columns ! row,id,memo ! [1,7,null] [2,8,null]
+            "name","memo"~"a","Ada",""~"b","Ben",""           ! columns ! row,name,memo ! [a,Ada,] [b,Ben,]
+            "name","n"~"Ada",7,~"Ben",8,                      ! columns ! name,n ! [Ada,7] [Ben,8]
             """)
     void aFileWithTwoReadingsIsRefusedUntilAnOptionChooses(String lines, String option, String value, String rows) {
         assertFails(MALFORMED_CSV, "--" + option, () -> load(REPLACE, Map.of(), lines));
@@ -109,7 +117,16 @@ class CsvExactRowsTest {
             Report,X~Start,2026-01-01~End,2026-01-31~~a,b,c,d~1,2,3,4~5,6,7,8 ! [1,2,3,4] [5,6,7,8]
             c1,c2~A7,B2~C3,D4                                 ! [A7,B2] [C3,D4]
             a,x~b,1.25~c,2.50~d,3.75                          ! [b,1.25] [c,2.50] [d,3.75]
-            a,x~b,10.00~c,20.00~d,30.00~e,60.00               ! [b,10.00] [c,20.00] [d,30.00] [e,60.00]
+            a,x~b,1000.00~c,3000.00~d,2000.00                 ! [b,1000.00] [c,3000.00] [d,2000.00]
+            a,x~b,987654321.99~c,987654321.99~d,987654321.99  ! [b,987654321.99] [c,987654321.99] [d,987654321.99]
+            a,vote~b,1~c,-1~d,1~e,1                           ! [b,1] [c,-1] [d,1] [e,1]
+            a,w,x,y,z~b,11,1,1,1~c,51,2,2,2~d,31,7,7,         ! [b,11,1,1,1] [c,51,2,2,2] [d,31,7,7,null]
+            "id","n"~"1","7",~"2","8",                        ! [1,7] [2,8]
+            "name","n"~"Ada",7,~"Ada",8,                      ! [Ada,7] [Ada,8]
+            id;x~1;9,-~2;1.100,--~3;-2,50                     ! [1,9.00] [2,1100.00] [3,-2.50]
+            id,x~1,9.-~2,100.-                                ! [1,9.00] [2,100.00]
+            os,app_version~5.1.26,5.1.26~5.0.3,5.2.10         ! [5.0.3,5.2.10] [5.1.26,5.1.26]
+            Bank;ING~Kunde;Ada~Saldo;1.234,56;EUR~~a;b;c;d~1;2;3;4~5;6;7;8 ! [1,2,3,4] [5,6,7,8]
             """)
     void aFileWithOneReadingLoads(String lines, String rows) {
         load(REPLACE, Map.of(), lines);
@@ -134,6 +151,10 @@ class CsvExactRowsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
             id;x~1;Rs. 9.50                   ! unit        ! Rs.                 ! [1,9.50]
+            id;x~1; $ (9.50)~2; $ 100.00      ! unit        ! $                   ! [1,-9.50] [2,100.00]
+            id;x~1;9,- €                      ! unit        ! €                   ! [1,9.00]
+            id;x~1;5.1.26~2;13.2.26           ! date_format ! d.M.yy              ! [1,2026-01-05] [2,2026-02-13]
+            id;x~1;5.1.26                     ! types       ! x STRING            ! [1,5.1.26]
             id;x~1;SFr. 9.50                  ! unit        ! SFr.                ! [1,9.50]
             id;x~1;9,50 руб.                  ! unit        ! руб.                ! [1,9.50]
             id;x~1;30. Jan 2026               ! date_format ! d. MMM yyyy         ! [1,2026-01-30]
@@ -155,6 +176,17 @@ class CsvExactRowsTest {
         assertFails(MALFORMED_CSV, "give --header 1 and --columns", () -> load(REPLACE, Map.of(), feed));
         load(REPLACE, Map.of("header", "1", "columns", "src,dst,amount"), feed);
         assertEquals("[1,2,10.50] [2,3,4.25]", rows());
+    }
+
+    @Test
+    void oneColumnOfDecimalCommasLoadsWithTheOptionsThatItsRefusalNames() {
+        String lines = "betrag~1,50~2,75";
+        assertFails(
+                MALFORMED_CSV,
+                "--header 1 if it is the header, with --delimiter",
+                () -> load(REPLACE, Map.of(), lines));
+        load(REPLACE, Map.of("header", "1", "delimiter", ";"), lines);
+        assertEquals("[1.50] [2.75]", rows());
     }
 
     @Test
@@ -325,43 +357,50 @@ class CsvExactRowsTest {
     }
 
     @Test
-    @KnownIssue(name = "csv-round-total-under-unknown-label", failsWith = MISREAD)
-    void aRoundTotalWithAnUnknownLabelIsNoRow() {
-        assertExactOrRefused("[a,10] [b,20] [c,30]", "payee,amount~a,10~b,20~c,30~Razem,60");
+    @KnownIssue(name = "csv-total-like-a-row", failsWith = MISREAD)
+    void aRoundTotalOfTwoRowsWithAnUnknownLabelIsNoRow() {
+        assertExactOrRefused("[a,10] [b,20]", "payee,amount~a,10~b,20~Razem,30");
     }
 
     @Test
-    @KnownIssue(name = "csv-row-names-shift-columns", failsWith = MISREAD)
-    void rowNamesShiftNoColumn() {
-        assertExactOrRefused("[1,7,null] [2,8,null]", "\"id\",\"memo\"~\"1\",7,~\"2\",8,");
+    @KnownIssue(name = "csv-unquoted-row-names", failsWith = MISREAD)
+    void rowNamesWithoutQuotesShiftNoColumn() {
+        assertExactOrRefused("[1,7,null] [2,8,null]", "id,memo~1,7,~2,8,");
     }
 
     @Test
-    @KnownIssue(name = "csv-doubled-carriage-return", failsWith = MISREAD)
     void aDoubledCarriageReturnAddsNoRow() {
-        assertExactOrRefused("[1] [2]", "id\r\r~1\r\r~2\r\r~");
+        load(REPLACE, Map.of(), "id\r\r~1\r\r~2\r\r~");
+        assertEquals("[1] [2]", rows());
+        load(REPLACE, Map.of(), "name\r\r~\"a\r\r~b\"\r\r~\r\r~c");
+        assertEquals("[a\r\r~b] [c] [null]", rows());
+        load(REPLACE, Map.of("footer", "1"), "name\r\r~Ada\r\r~End\r\r~");
+        assertEquals("[Ada]", rows());
+        assertEquals(
+                14_000,
+                load(REPLACE, Map.of(), "name\r\r~" + ("é".repeat(500) + "\r\r~").repeat(14_000))
+                        .rows());
     }
 
-    @Test
-    @KnownIssue(name = "csv-spellings-become-text", failsWith = MISREAD)
-    void aWholeAmountWithADashIsNoText() {
-        assertExactOrRefused("[1,9] [2,100]", "id;amount~1;9,-~2;100,-");
+    @ParameterizedTest
+    @CsvSource({"1.1,1.10,1.2,DOUBLE", "1.10,1.1,1.20,'DECIMAL(18,2)'"})
+    void anAppendOfParquetMergesFoldersOnlyWhenToldTo(String first, String alike, String other, String type) {
+        it.replace("t=" + parquetFolder(first));
+        it.append("t=" + parquetFolder(other));
+        Path next = parquetFolder(alike);
+        assertFails(SCHEMA_MISMATCH, "--types 'ledger " + type, () -> it.append("t=" + next));
+        assertFails(
+                SCHEMA_MISMATCH, "cannot make it", () -> load(APPEND, Map.of("types", "ledger STRING"), List.of(next)));
+        load(APPEND, Map.of("types", "ledger " + type), List.of(next));
+        assertEquals(List.of("[3,2]"), it.rows("SELECT count(*), count(DISTINCT ledger) FROM t"));
+        load(REPLACE, Map.of("types", "ledger STRING"), List.of(next));
+        assertEquals("[0," + alike + "]", rows());
     }
 
-    @Test
-    @KnownIssue(name = "parquet-append-merges-folders", failsWith = "The folders were merged")
-    void anAppendOfParquetKeepsFoldersApart() {
-        try {
-            for (String ledger : List.of("1.1", "1.10")) {
-                Path root = it.folder().resolve("day" + ledger);
-                it.spark().range(1).write().parquet(root + "/ledger=" + ledger);
-                it.append("t=" + root);
-            }
-        } catch (CodedException refused) {
-            assertEquals(SCHEMA_MISMATCH, refused.code());
-            return;
-        }
-        assertEquals(2, it.rows("SELECT DISTINCT ledger FROM t").size(), "The folders were merged");
+    private Path parquetFolder(String ledger) {
+        Path root = it.folder().resolve("day" + ledger);
+        it.spark().range(1).write().parquet(root + "/ledger=" + ledger);
+        return root;
     }
 
     private void assertExactOrRefused(String expected, String file) {

@@ -152,6 +152,7 @@ public final class RandomCsvExport {
                 && quotes.equals("doubled")
                 && !hasSubtotals
                 && !repeatsHeader
+                && !isLikeRowNames()
                 && footer != 3
                 && (title < 4 || (title == 4 && columns.size() > 2))
                 && (title < 2 || columns.stream().anyMatch(column -> !column.type.equals("STRING")))
@@ -159,6 +160,13 @@ public final class RandomCsvExport {
                 && dialects.stream().noneMatch(dialect -> dialect.dates.contains("/") && columns.contains(Column.day))
                 && dialects.stream().noneMatch(dialect -> dialect.grouped && columns.contains(Column.units))
                 && texts.stream().noneMatch(text -> text.contains("\\\\server") || text.contains("Total for"));
+    }
+
+    /** R writes the same bytes for named rows of text whose last column is empty. */
+    private boolean isLikeRowNames() {
+        return quotesAll
+                && rowsEndWithDelimiter
+                && columns.stream().skip(1).allMatch(column -> column.type.equals("STRING"));
     }
 
     private Map<String, String> optionsOf(List<Integer> chosen) {
@@ -207,13 +215,13 @@ public final class RandomCsvExport {
                         .toList());
         int lastTitle = lines.size() - (title == 1 ? 1 : 0);
         truth.put("header", String.valueOf(hasHeader ? lines.size() + 1 : lastTitle));
+        if (!hasHeader || isLikeRowNames()) {
+            truth.put("columns", columns.stream().map(Column::name).collect(Collectors.joining(",")));
+        }
         if (hasHeader) {
             lines.add(header);
-        } else {
-            truth.put("columns", columns.stream().map(Column::name).collect(Collectors.joining(",")));
-            if (title == 1) {
-                lines.set(1, "");
-            }
+        } else if (title == 1) {
+            lines.set(1, "");
         }
         List<List<Object>> own = new ArrayList<>();
         int section = 0;

@@ -13,6 +13,10 @@ record CsvCell(CsvFile file, long line, String column, String text) implements S
 
     /** The option that gives this column a type. */
     String typeOption(String type) {
+        return typeOption(column, type);
+    }
+
+    static String typeOption(String column, String type) {
         return "--types '%s %s'".formatted(QuotingUtils.quoteIfNeeded(column), type);
     }
 

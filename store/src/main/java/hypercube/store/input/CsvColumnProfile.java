@@ -41,6 +41,8 @@ final class CsvColumnProfile implements Serializable {
     private static final Pattern NAME_OF_DATES = Pattern.compile(
             "(?:^|[_ ])(?i:date|datetime|day|time|timestamp|ts|at|dt|dob|created|booked|posted)$|^(?i:date[_ ])|\\p{Ll}(?:Date|Day|At)$|(?i:datum)$");
 
+    private static final Pattern NAME_OF_VERSIONS = Pattern.compile("(?i:(?<!con)version)s?$");
+
     private final String name;
     private final CsvSpelling spelling;
 
@@ -49,6 +51,10 @@ final class CsvColumnProfile implements Serializable {
 
     private long values;
     private long texts;
+
+    /** Those of the texts that are written like {@code 5.1.26}. */
+    private long shortDates;
+
     private long booleans;
     private boolean hasFractionsOrDates;
     private boolean mayBeSerialDates;
@@ -99,6 +105,7 @@ final class CsvColumnProfile implements Serializable {
         spelling.merge(later.spelling);
         values += later.values;
         texts += later.texts;
+        shortDates += later.shortDates;
         booleans += later.booleans;
         mayBeSerialDates &= later.mayBeSerialDates;
         hasFractionsOrDates |= later.hasFractionsOrDates;
@@ -115,6 +122,9 @@ final class CsvColumnProfile implements Serializable {
      * @param wholeNumbers whether those count, which may as well be identifiers
      */
     Optional<CsvCell> valueThatIsNoText(boolean wholeNumbers) {
+        if (hasOnlyShortDatesAsText()) {
+            return Optional.of(firstText);
+        }
         boolean mostly = values > texts + booleans && (hasFractionsOrDates || (wholeNumbers && firstCode == null));
         return Optional.ofNullable(firstNonNull(firstNumber, spelling.isPlain() ? null : firstDate))
                 .filter(cell -> mostly);
@@ -122,7 +132,9 @@ final class CsvColumnProfile implements Serializable {
 
     /** @param spelled the types that hold the values whose reading depends on their file's notation */
     DataType type(Supplier<CsvTypeInference> spelled, Consumer<String> notes) {
-        if (firstCode != null && !hasFractionsOrDates) {
+        if (hasOnlyShortDatesAsText()) {
+            throw firstText.refusedUnlessText("may be a date. Give --date-format, such as d.M.yy");
+        } else if (firstCode != null && !hasFractionsOrDates) {
             return typeBesideCodes(notes);
         } else if (firstText != null || (firstBoolean != null && values > 0)) {
             if (values > texts + booleans || (values == texts + booleans && hasFractionsOrDates)) {
@@ -153,6 +165,13 @@ final class CsvColumnProfile implements Serializable {
                             + firstNumber.typeOption(type.sql()));
         }
         return type;
+    }
+
+    private boolean hasOnlyShortDatesAsText() {
+        return shortDates > 0
+                && shortDates == texts
+                && firstNumber == null
+                && !NAME_OF_VERSIONS.matcher(name).find();
     }
 
     private DataType typeBesideCodes(Consumer<String> notes) {
@@ -229,6 +248,7 @@ final class CsvColumnProfile implements Serializable {
             values++;
             hasFractionsOrDates = true;
         } else {
+            shortDates += CsvLookalikes.mayBeAShortDate(text) ? 1 : 0;
             countText(cell);
         }
     }

@@ -1,12 +1,15 @@
 package hypercube.store.input;
 
+import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The names of a CSV file's columns, and where its rows begin.
@@ -23,7 +26,7 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
         return new CsvHeader(0, 0, names.size(), List.of(), names);
     }
 
-    static CsvHeader of(CsvSample sample, Set<String> knownNames, Consumer<String> notes) {
+    static CsvHeader of(CsvSample sample, Set<String> knownNames, Consumer<String> notes) throws IOException {
         CsvFile file = sample.file();
         if (sample.usualWidth() > CsvSplitter.MOST_COLUMNS) {
             throw file.tooWide(sample.lines().get(0).number());
@@ -58,6 +61,12 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
                             .formatted(top.width(), sample.dialect().shown(), names.size()));
         } else if (absent) {
             return new CsvHeader(0, width > 1 ? top.number() - 1 : 0, width, List.of(), names);
+        } else if (width > top.width() && file.options().columns().isEmpty() && mayHaveRowNames(sample, top, rows)) {
+            throw file.malformed(
+                    rows.get(0).number(),
+                    ("it has one field more than the header, so it starts with a row's name, as R writes them, or ends with"
+                                    + " a delimiter. Give --columns with %d names in the first case, or %d in the second")
+                            .formatted(width, top.width()));
         }
         if (top != sample.lines().get(0) || (file.options().header().isPresent() && place.first() > 1)) {
             notes.accept("%s: the header is on line %d, and the text above it was left out."
@@ -98,6 +107,30 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
                         .filter(names -> names.size() > 1 && names.size() <= usual)
                         .isPresent();
         return rowsEndWithDelimiter || headerEndsWithDelimiter || replaced ? usual : top.width();
+    }
+
+    /** R quotes its header and its rows' distinct names. Unlike a writer that quotes every field, it leaves numbers bare. */
+    private static boolean mayHaveRowNames(CsvSample sample, CsvLine top, List<CsvLine> rows) throws IOException {
+        Set<Long> starts = Stream.concat(Stream.of(top), rows.stream())
+                .map(CsvLine::number)
+                .collect(Collectors.toSet());
+        List<String> written = sample.withoutQuotes().lines().stream()
+                .filter(line -> starts.contains(line.number()))
+                .map(line -> String.join("", line.filled()))
+                .toList();
+        boolean quotesNumbers = written.stream()
+                        .allMatch(line -> line.replaceAll("\"[^\"]*\"?", "").isEmpty())
+                && rows.stream()
+                        .flatMap(row -> row.filled().stream().skip(1))
+                        .anyMatch(text -> CsvNameEvidence.hasDigits(text) && text.matches("\\P{L}+"));
+        return !quotesNumbers
+                && written.stream().allMatch(line -> line.startsWith("\""))
+                && rows.stream()
+                                .map(row -> row.stripped(0))
+                                .filter(name -> !name.isEmpty())
+                                .distinct()
+                                .count()
+                        == rows.size();
     }
 
     private static void requireNoNul(CsvFile file, CsvLine line) {

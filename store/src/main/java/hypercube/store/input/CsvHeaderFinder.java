@@ -112,7 +112,9 @@ final class CsvHeaderFinder {
                                 .filter(line -> evidence.isNumber(line.filled().get(0)))
                                 .count()
                         > 1
-                || split.stream().anyMatch(line -> isLikeARow(line) || sharesNames(line, names))
+                || split.stream()
+                        .anyMatch(line -> (isLikeARow(line) && !(split.size() > 2 && isBalance(line)))
+                                || sharesNames(line, names))
                 || split.stream().filter(line -> line.filled().size() > 2).count() > 1
                 || (split.size() > 1
                         && (areLikeRows(split.subList(1, split.size())) || evidence.usualNames(split.get(0)) > 1));
@@ -142,6 +144,14 @@ final class CsvHeaderFinder {
 
     private boolean isLikeARow(CsvLine line) {
         return evidence.isValue(line.filled().get(0)) || (line.filled().size() > 2 && hasNumber(line));
+    }
+
+    /** Among a statement's other labelled lines, {@code Balance,9.50,EUR} too is a label with one value. */
+    private static boolean isBalance(CsvLine line) {
+        List<String> fields = line.filled();
+        return fields.size() == 3
+                && !CsvNameEvidence.hasDigits(fields.get(0))
+                && CsvLookalikes.hasUnit(fields.get(1) + " " + fields.get(2));
     }
 
     private boolean hasNumber(CsvLine line) {

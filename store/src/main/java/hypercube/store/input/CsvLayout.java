@@ -187,7 +187,9 @@ record CsvLayout(
     /** Blank lines count, as they do for {@code --header}. But a footer of only blank lines is not what anybody means. */
     private static long footerLine(CsvFile file, CsvHeader header, CsvSplitter.Outline outline) {
         int length = file.options().footerLines().orElse(0);
-        boolean onlyBlank = length > 0 && header.width() > 1 && outline.lines() - length >= outline.lastTextLine();
+        boolean blanksAreNoRows =
+                header.width() > 1 || (outline.doublesLineEnds() && outline.lines() == outline.lastTextLine() + 1);
+        boolean onlyBlank = length > 0 && blanksAreNoRows && outline.lines() - length >= outline.lastTextLine();
         return (onlyBlank ? outline.lastTextLine() : outline.lines()) - length + 1;
     }
 

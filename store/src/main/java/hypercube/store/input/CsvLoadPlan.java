@@ -1,7 +1,5 @@
 package hypercube.store.input;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -126,14 +124,7 @@ final class CsvLoadPlan {
         if (fixed.isEmpty()) {
             return declared.orElseGet(() -> inferredType(name, column));
         } else if (declared.isPresent() && !declared.equals(fixed)) {
-            throw new CodedException(
-                    ErrorCode.SCHEMA_MISMATCH,
-                    "The column %s of %s is %s, and an append cannot make it %s. Load the whole table again."
-                            .formatted(
-                                    name,
-                                    table.orElseThrow().owner(),
-                                    fixed.get().sql(),
-                                    declared.get().sql()));
+            throw table.orElseThrow().cannotRetype(name, fixed.get(), declared.get());
         } else if (declared.isEmpty() && fixed.get().equals(DataTypes.StringType) && !isFromFolders(column)) {
             requireMeantAsText(name, column);
         }
@@ -200,20 +191,11 @@ final class CsvLoadPlan {
         if (folder.filter(text -> !text.isEmpty() && CsvValue.meansMissing(text))
                 .isPresent()) {
             throw FolderColumns.misfit(name, type, folder.get(), layout.file().path());
-        } else if (!declared
-                && folder.filter(text -> FolderColumns.isRespelledBy(type, text))
-                        .isPresent()) {
-            throw new CodedException(
-                    ErrorCode.SCHEMA_MISMATCH,
-                    ("The column %s is %s, which cannot hold '%s' as it is written in the path of %s. Give %s if it is"
-                                    + " a number, or load the whole table again to keep it as text.")
-                            .formatted(
-                                    name,
-                                    type.sql(),
-                                    folder.get(),
-                                    layout.file().path(),
-                                    new CsvCell(layout.file(), 0, name, folder.get()).typeOption(type.sql())));
-        } else if (folder.isPresent() && !(type instanceof DatetimeType)) {
+        } else if (!declared) {
+            folder.ifPresent(text -> FolderColumns.requireKeptAsWritten(
+                    name, type, text, layout.file().path()));
+        }
+        if (folder.isPresent() && !(type instanceof DatetimeType)) {
             return new CsvColumn(name, type, List.of(new CsvNumberNotation('.', "")), true, declared);
         }
         return profileIn(file, column).spelling().column(name, type, declared, layout);

@@ -17,7 +17,7 @@ final class CsvLookalikes {
                                     "|",
                                     "(?:[A-Z]{0,2}\\p{Sc}|\\b(?:kr\\.?|S?Fr\\.|Rs\\.|zł|Kč|Ft)|руб\\.?|\\b(?=[A-Z]{3}\\b)(?:",
                                     "))")),
-                    "-?\\d[\\d.,'\\h]{0,40}"));
+                    "[-(]?\\d[\\d.,'\\h]{0,40}(?:--?|[\u2013\u2014)])?"));
     private static final Pattern WITH_SIDE = Pattern.compile("\\d[\\d.,'\\h]*[.,]\\d\\d\\h?(?:[CD][Rr]?|[SH])");
     private static final String MONTH = Stream.of(Month.values())
             .map(month -> month + "|" + month.name().substring(0, 3))
@@ -26,6 +26,9 @@ final class CsvLookalikes {
             "(?:\\d\\d?(?:/\\d\\d?/|[- ]\\p{L}{3}[- ])\\d\\d(?:\\d\\d)?|[0-3]\\d\\.[01]\\d\\.\\d\\d)(?: .*)?"
                     + "|(?:\\p{L}+, )?(?:\\d\\d?\\.? %1$s |%1$s +\\d\\d?,? |[0-3]\\d\\.[01]\\d\\.)".formatted(MONTH)
                     + "(?:19|20)\\d\\d(?: +\\d\\d?:\\d\\d\\S*(?: \\p{Lu}{2,4})?)?");
+
+    private static final Pattern DATE_OR_VERSION = Pattern.compile(
+            "(?:0?[1-9]|[12]\\d|3[01])\\.(?:0?[1-9]|1[0-2])\\.\\d\\d(?:,? \\d\\d?:\\d\\d(?::\\d\\d)?)?");
 
     private CsvLookalikes() {}
 
@@ -36,6 +39,11 @@ final class CsvLookalikes {
     /** Whether letters for credit or debit stand in place of its sign. */
     static boolean hasSide(String text) {
         return text.length() <= LONGEST && WITH_SIDE.matcher(text).matches();
+    }
+
+    /** As {@code 5.1.26}, which only the rest of its column can tell from the number of a version or a section. */
+    static boolean mayBeAShortDate(String text) {
+        return DATE_OR_VERSION.matcher(text).matches();
     }
 
     static boolean isLikeADate(String text) {

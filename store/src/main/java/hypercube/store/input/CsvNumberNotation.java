@@ -14,6 +14,7 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
     private static final String SPACES = " \u00A0\u202F";
     private static final Pattern WITH_POINT = unsigned('.', ',');
     private static final Pattern WITH_COMMA = unsigned(',', '.');
+    private static final Pattern DASH_FOR_ZEROS = Pattern.compile("(?<=\\d[.,])(?:--?|[\u2013\u2014])$");
     private static final Pattern NEGATIVE = Pattern.compile("[-\u2212] ?(.+)|(.+)-|\\((.+)\\)");
 
     static Stream<CsvNumberNotation> allowedBy(CsvOptions options) {
@@ -33,7 +34,7 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
         } else if (unit.isEmpty() && (Character.isLetter(text.charAt(0)) || text.contains(":"))) {
             return null;
         }
-        String signed = withoutUnit(text);
+        String signed = withZerosForDash(withoutUnit(text));
         Matcher minus = NEGATIVE.matcher(signed);
         boolean negative = minus.matches();
         String digits = negative ? minus.replaceFirst("$1$2$3") : withoutPlus(signed);
@@ -58,6 +59,13 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
             return StringUtils.chop(text);
         }
         return text.substring(text.startsWith("+") ? 1 : 0);
+    }
+
+    /** {@code 9,-} is {@code 9,00}. */
+    private static String withZerosForDash(String text) {
+        return StringUtils.containsAny(StringUtils.right(text, 1), "-\u2013\u2014")
+                ? DASH_FOR_ZEROS.matcher(text).replaceFirst("00")
+                : text;
     }
 
     private String withoutUnit(String text) {

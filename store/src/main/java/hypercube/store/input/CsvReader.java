@@ -24,6 +24,7 @@ import org.apache.spark.util.TaskCompletionListener;
 final class CsvReader extends AbstractIterator<CsvLine> {
     private final CsvFile.Piece piece;
     private final BoundedInputStream text;
+    private final DoubledLineEnds lineEnds;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private boolean misquoted;
@@ -36,7 +37,8 @@ final class CsvReader extends AbstractIterator<CsvLine> {
                 .setMaxCount(piece.end() - piece.start())
                 .get();
         // Parsed byte for byte and decoded by the field, so that bad UTF-8 is reported with its line.
-        this.parser = dialect.format(piece.file().quotes()).parse(new InputStreamReader(text, ISO_8859_1));
+        this.lineEnds = new DoubledLineEnds(new InputStreamReader(text, ISO_8859_1));
+        this.parser = dialect.format(piece.file().quotes()).parse(lineEnds);
         this.records = parser.iterator();
     }
 
@@ -71,7 +73,11 @@ final class CsvReader extends AbstractIterator<CsvLine> {
                 }
                 return endOfData();
             }
-            String[] fields = records.next().values();
+            CSVRecord record = records.next();
+            if (lineEnds.continuesAt(record.getCharacterPosition())) {
+                return computeNext();
+            }
+            String[] fields = record.values();
             for (int at = 0; at < fields.length; at++) {
                 fields[at] = decode(fields[at]);
             }

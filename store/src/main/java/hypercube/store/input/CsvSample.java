@@ -110,8 +110,9 @@ record CsvSample(
                 && lines.get(0).width() > 1;
     }
 
-    private boolean fitsBetterWithoutQuotes(CsvSample best) throws IOException {
-        CsvSample bare = read(
+    /** The same lines, with their quotes as text. */
+    CsvSample withoutQuotes() throws IOException {
+        return read(
                 new CsvFile(
                         file.path(),
                         file.bytes(),
@@ -119,6 +120,10 @@ record CsvSample(
                         file.options().withoutQuotes()),
                 head,
                 dialect);
+    }
+
+    private boolean fitsBetterWithoutQuotes(CsvSample best) throws IOException {
+        CsvSample bare = withoutQuotes();
         return dialect.delimiter() != best.dialect.delimiter()
                 && bare.usualWidth() > 1
                 && (best.usualWidth() < 2 || bare.fittingLines() > best.fittingLines());

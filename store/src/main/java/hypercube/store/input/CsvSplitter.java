@@ -21,8 +21,9 @@ final class CsvSplitter {
     /**
      * @param lines the number of the last line
      * @param lastTextLine that of the last line that is not blank
+     * @param doublesLineEnds whether it has {@link DoubledLineEnds}
      */
-    record Outline(List<CsvFile.Piece> pieces, long lines, long lastTextLine) {}
+    record Outline(List<CsvFile.Piece> pieces, long lines, long lastTextLine, boolean doublesLineEnds) {}
 
     private final CsvFile file;
     private final CsvDialect dialect;
@@ -38,6 +39,8 @@ final class CsvSplitter {
     private long pieceLine = 1;
     private long pieceRecords;
     private byte previous = '\n';
+    private byte beforePrevious;
+    private boolean doublesLineEnds;
     private boolean quoted;
     private boolean quoteMayOpen = true;
     private boolean afterBackslash;
@@ -79,6 +82,7 @@ final class CsvSplitter {
     void add(byte[] text, int length) {
         for (int at = 0; at < length; at++) {
             add(text[at]);
+            beforePrevious = previous;
             previous = text[at];
             position++;
         }
@@ -102,7 +106,7 @@ final class CsvSplitter {
             requireOneReading();
         }
         pieces.add(new CsvFile.Piece(file, pieceStart, position, pieceLine, pieceRecords));
-        return new Outline(pieces, line - 1, lastTextLine);
+        return new Outline(pieces, line - 1, lastTextLine, doublesLineEnds);
     }
 
     private void add(byte next) {
@@ -116,6 +120,9 @@ final class CsvSplitter {
         if (next == '\n' || next == '\r') {
             if (next == '\r' || previous != '\r') {
                 endLine();
+            } else if (beforePrevious == '\r' && !quoted) {
+                pieceRecords--;
+                doublesLineEnds = true;
             }
             if (next == '\n'
                     && !quoted

@@ -3,6 +3,7 @@ package hypercube.store.input;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The sum of each column over some rows of a CSV file, in each notation that its numbers may have. */
 final class CsvSums implements Serializable {
@@ -22,6 +23,7 @@ final class CsvSums implements Serializable {
     private final double[] sums;
 
     private final double[] magnitudes;
+    private final double[] squares;
 
     /** By column: the numbers other than zero, and the fields that are not empty. */
     private final long[] addends;
@@ -33,6 +35,7 @@ final class CsvSums implements Serializable {
         this.notations = notations.toArray(CsvNumberNotation[]::new);
         this.sums = new double[columns * notations.size()];
         this.magnitudes = new double[sums.length];
+        this.squares = new double[sums.length];
         this.addends = new long[columns];
         this.filled = new long[columns];
     }
@@ -50,6 +53,7 @@ final class CsvSums implements Serializable {
                 if (!Double.isNaN(number)) {
                     sums[column * notations.length + at] += number;
                     magnitudes[column * notations.length + at] += Math.abs(number);
+                    squares[column * notations.length + at] += number * number;
                     counts |= number != 0;
                     hasNumber = true;
                 }
@@ -87,6 +91,12 @@ final class CsvSums implements Serializable {
 
     long addends(int column) {
         return addends[column];
+    }
+
+    /** Whether the column's numbers mostly cancel out, so that their sum is no larger than one of them may be. */
+    boolean cancelsOut(int column) {
+        return IntStream.range(column * notations.length, (column + 1) * notations.length)
+                .allMatch(at -> sums[at] * sums[at] <= squares[at]);
     }
 
     boolean isAlwaysFilled(int column) {
@@ -145,6 +155,29 @@ final class CsvSums implements Serializable {
         return most;
     }
 
+    /**
+     * Roughly one row in this many would be as near to the column's mean by chance: it is the standard deviation, in units of
+     * the number's last digit other than 0. It is 0 if the number is zero or not the mean, or if the column is constant.
+     */
+    double oddsAgainstMean(int column, String text) {
+        double most = 0;
+        for (int at = 0; at < notations.length; at++) {
+            String plain = notations[at].plain(text);
+            double mean = sums[column * notations.length + at] / filled[column];
+            double squared = squares[column * notations.length + at];
+            double leastVariance = squared / filled[column] - mean * mean - 8 * Math.ulp(squared);
+            if (Math.abs(number(plain)) > 0 && leastVariance > 0) {
+                double unit = Math.max(Math.pow(10, -placesOf(plain)), 2 * drift(column, at) / filled[column]);
+                if (Math.abs(mean - number(plain)) <= 0.501 * unit) {
+                    double step = Math.pow(
+                            10, -new BigDecimal(plain).stripTrailingZeros().scale());
+                    most = Math.max(most, Math.sqrt(leastVariance) / Math.max(unit, step));
+                }
+            }
+        }
+        return most;
+    }
+
     /** The most by which adding doubles may have missed the true sum. */
     private double drift(int column, int notation) {
         return magnitudes[column * notations.length + notation] * (addends[column] + 1) * Math.ulp(1.0);
@@ -155,6 +188,7 @@ final class CsvSums implements Serializable {
         for (int at = 0; at < sums.length; at++) {
             result.sums[at] = sums[at] + sign * other.sums[at];
             result.magnitudes[at] = magnitudes[at] + other.magnitudes[at];
+            result.squares[at] = squares[at] + sign * other.squares[at];
         }
         for (int at = 0; at < filled.length; at++) {
             result.addends[at] = addends[at] + sign * other.addends[at];

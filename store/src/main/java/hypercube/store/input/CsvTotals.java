@@ -3,6 +3,7 @@ package hypercube.store.input;
 import hypercube.core.error.CodedException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,6 +26,9 @@ final class CsvTotals implements Serializable {
     /** As in {@code Total for March} and {@code Ada Total}. */
     private static final Pattern LABEL_WITH_TEXT =
             Pattern.compile("(?i)\\W*%1$s(?:\\P{L}.*)?|.* %1$s\\W*".formatted(WORD));
+
+    private static final Pattern MEAN_LABEL =
+            Pattern.compile("(?i)\\b(?:average|avg|mean|mittelwert|durchschnitt|moyenne)\\b");
 
     /** The names of columns that nobody sums, in which 3 follows 1 and 2. */
     private static final Pattern IDENTIFIERS = Pattern.compile("(?i)(?:.*[ _])?(?:id|no\\.?|nr\\.?|#|index|rank)");
@@ -192,7 +196,7 @@ final class CsvTotals implements Serializable {
     private boolean isBareSum(Mark mark) {
         String first = mark.row.stripped(0);
         long texts = mark.row.filled().size() - numbers(mark, 0).count();
-        if (texts == 1 && hasWord(mark.row) && addsUpBeyondChance(mark)) {
+        if (texts == 1 && hasWord(mark.row) && (addsUpBeyondChance(mark) || holdsMeans(mark))) {
             return true;
         }
         boolean afterText = texts == 1 && !first.isEmpty() && sums.places(first) < 0 && sums.addends(0) == 0;
@@ -205,7 +209,10 @@ final class CsvTotals implements Serializable {
         return !row.filled().stream().allMatch(CsvNameEvidence::hasDigits);
     }
 
-    /** 60 follows 10, 20 and 30 by chance. It takes five digits of sums, or three if each number sums three rows. */
+    /**
+     * 30 follows 10 and 20 by chance, so it takes five digits of sums. If each number sums three rows, any sums will do, or
+     * three digits where the signs cancel out.
+     */
     private boolean addsUpBeyondChance(Mark mark) {
         int digits = 0;
         boolean eachSumsThree = true;
@@ -214,7 +221,19 @@ final class CsvTotals implements Serializable {
             digits += proven;
             eachSumsThree &= proven > 0 && mark.above.addends(at) > 2;
         }
-        return digits >= (eachSumsThree ? 3 : 5);
+        return digits >= 5
+                || (eachSumsThree && (digits >= 3 || !quantities(mark, 0).allMatch(mark.above::cancelsOut)));
+    }
+
+    /** A number is often near the mean. So half of them must be, with a mean's label, a gap, or many digits. */
+    private boolean holdsMeans(Mark mark) {
+        DoubleSummaryStatistics odds = quantities(mark, 0)
+                .mapToDouble(at -> mark.above.oddsAgainstMean(at, mark.row.stripped(at)))
+                .filter(one -> one > 0)
+                .summaryStatistics();
+        boolean labelled = mark.row.filled().stream().anyMatch(MEAN_LABEL.asPredicate());
+        return 2 * odds.getCount() >= quantities(mark, 0).count()
+                && odds.getMax() > (labelled ? 0 : hasGap(mark) ? 10 : 1000);
     }
 
     /** Whether it lacks a field that every row above it has. */

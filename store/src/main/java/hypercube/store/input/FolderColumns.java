@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -50,30 +51,32 @@ final class FolderColumns {
         return columns;
     }
 
-    /**
-     * The type of each column of Parquet files, by its {@link InputSchema#key}. It is the one that Spark would choose,
-     * unless that would alter a value or make two of them equal: then it is a string.
-     */
-    static Map<String, DataType> inferTypes(List<FileListing> listings) {
-        Map<String, Set<String>> values = new HashMap<>();
+    /** The texts other than NULL of each column, by its {@link InputSchema#key}, each with a file that has it. */
+    static Map<String, Map<String, Path>> textsIn(List<FileListing> listings) {
+        Map<String, Map<String, Path>> values = new HashMap<>();
         for (FileListing listing : listings) {
             for (FileStatus file : listing.files()) {
                 for (String[] column : of(listing, file)) {
-                    Set<String> seen = values.computeIfAbsent(InputSchema.key(column[0]), name -> new HashSet<>());
+                    Map<String, Path> seen =
+                            values.computeIfAbsent(InputSchema.key(column[0]), name -> new HashMap<>());
                     if (column[1] != null) {
-                        seen.add(column[1]);
+                        seen.putIfAbsent(column[1], file.getPath());
                     }
                 }
             }
         }
-        Map<String, DataType> types = new HashMap<>();
-        values.forEach((name, texts) -> types.put(
-                name,
-                candidates(texts).stream()
-                        .filter(type -> holdsApart(type, texts))
-                        .findFirst()
-                        .orElse(DataTypes.StringType)));
-        return types;
+        return values;
+    }
+
+    /**
+     * The type of a column of Parquet files. It is the one that Spark would choose, unless that would alter a value or make
+     * two of them equal: then it is a decimal if all have the same places, or else a string.
+     */
+    static DataType parquetType(Set<String> texts) {
+        return candidates(texts).stream()
+                .filter(type -> keepsAll(type, texts))
+                .findFirst()
+                .orElse(DataTypes.StringType);
     }
 
     /**
@@ -82,9 +85,7 @@ final class FolderColumns {
      */
     static Optional<DataType> csvType(Set<String> texts, CsvOptions options) {
         Set<String> filled = Sets.filter(texts, text -> !text.isEmpty());
-        CsvTypeInference plain = new CsvTypeInference();
-        filled.forEach(plain::add);
-        DataType type = plain.type();
+        DataType type = typeOfFields(filled);
         List<CsvNotation> dates = List.copyOf(CsvDateNotation.allowedBy(options).toList());
         if (!(type instanceof NumericType)
                 && !filled.isEmpty()
@@ -92,12 +93,32 @@ final class FolderColumns {
                         .noneMatch(text -> CsvNotation.readings(dates, text).isEmpty())) {
             return Optional.empty();
         }
-        boolean keepsAll = holdsApart(type, filled) && filled.stream().noneMatch(text -> isRespelledBy(type, text));
-        return Optional.of(keepsAll ? type : DataTypes.StringType);
+        return Optional.of(keepsAll(type, filled) ? type : DataTypes.StringType);
+    }
+
+    /** Refuses to append a folder that might be merged with another one. */
+    static void requireKeptAsWritten(String name, DataType type, String text, Object file) {
+        if (isRespelledBy(type, text)) {
+            throw new CodedException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    ("The column %s is %s, which cannot hold '%s' as it is written in the path of %s. Give %s if it is"
+                                    + " a number, or load the whole table again to keep it as text.")
+                            .formatted(name, type.sql(), text, file, CsvCell.typeOption(name, type.sql())));
+        }
+    }
+
+    private static DataType typeOfFields(Set<String> texts) {
+        CsvTypeInference plain = new CsvTypeInference();
+        texts.forEach(plain::add);
+        return plain.type();
+    }
+
+    private static boolean keepsAll(DataType type, Set<String> texts) {
+        return holdsApart(type, texts) && texts.stream().noneMatch(text -> isRespelledBy(type, text));
     }
 
     /** Whether the type writes this number with other places, so that another folder's name may give the same value. */
-    static boolean isRespelledBy(DataType type, String text) {
+    private static boolean isRespelledBy(DataType type, String text) {
         int places = CsvValue.plainPlaces(text);
         if (places < 0 || !(type instanceof NumericType)) {
             return false;
@@ -134,7 +155,9 @@ final class FolderColumns {
             DataType decimal = DataTypes.createDecimalType(Math.min(digits, DecimalType.MAX_PRECISION()), 0);
             return List.of(DataTypes.IntegerType, DataTypes.LongType, decimal);
         } else if (texts.stream().allMatch(NUMBER.asMatchPredicate())) {
-            return List.of(DataTypes.DoubleType);
+            return holdsApart(DataTypes.DoubleType, texts)
+                    ? List.of(DataTypes.DoubleType, typeOfFields(texts))
+                    : List.of();
         }
         return texts.stream().allMatch(MOMENT.asMatchPredicate())
                 ? List.of(DataTypes.DateType, DataTypes.TimestampType)

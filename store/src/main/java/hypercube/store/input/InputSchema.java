@@ -174,4 +174,11 @@ public record InputSchema(String owner, StructType schema, boolean evolves) {
         }
         return fields;
     }
+
+    CodedException cannotRetype(String name, DataType fixed, DataType declared) {
+        return new CodedException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "The column %s of %s is %s, and an append cannot make it %s. Load the whole table again."
+                        .formatted(name, owner, fixed.sql(), declared.sql()));
+    }
 }

@@ -2,6 +2,7 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.util.CollectionAccumulator;
 
 /** The rows that a load gives one table, checked as far as they can be before anything is written. */
@@ -52,7 +54,8 @@ public final class LoadInput {
             CsvOptions options) {
         CollectionAccumulator<String> notes = spark.sparkContext().collectionAccumulator();
         Configuration hadoop = spark.sessionState().newHadoopConf();
-        List<ParquetInput> parquet = areCsv(listings) ? List.of() : readParquet(spark, listings, table, hadoop);
+        List<ParquetInput> parquet =
+                areCsv(listings) ? List.of() : readParquet(spark, listings, table, options, hadoop);
         Optional<CsvInput> csv = parquet.isEmpty()
                 ? Optional.of(CsvInput.read(spark, listings, table, stored, options, hadoop, notes))
                 : Optional.empty();
@@ -82,8 +85,13 @@ public final class LoadInput {
         return rows;
     }
 
-    public boolean hasCsvColumn(String name) {
-        return parquet.isEmpty() && columnsOf(listings.get(0), rows).has(name);
+    /** Whether the column is read from text, in a CSV file or in a folder's name, and so can be given a type. */
+    public boolean readsFromText(String name) {
+        return columnsOf(listings.get(0), rows).has(name)
+                && (parquet.isEmpty()
+                        || parquet.stream()
+                                .anyMatch(input ->
+                                        !input.footers().get(0).columns().has(name)));
     }
 
     /** What the user should know about how the files were read. It is complete once the rows are written. */
@@ -132,11 +140,34 @@ public final class LoadInput {
     }
 
     private static List<ParquetInput> readParquet(
-            SparkSession spark, List<FileListing> listings, Optional<InputSchema> table, Configuration hadoop) {
-        Map<String, DataType> inferred = FolderColumns.inferTypes(listings);
-        Function<String, DataType> folderTypes =
-                name -> table.isPresent() ? table.get().typeOf(name) : inferred.get(InputSchema.key(name));
+            SparkSession spark,
+            List<FileListing> listings,
+            Optional<InputSchema> table,
+            CsvOptions options,
+            Configuration hadoop) {
+        Map<String, Map<String, Path>> texts = FolderColumns.textsIn(listings);
+        Map<String, DataType> types = new HashMap<>();
+        Function<String, DataType> folderTypes = name ->
+                types.computeIfAbsent(InputSchema.key(name), key -> folderType(name, texts.get(key), table, options));
         return ParquetInput.read(spark, listings, table, folderTypes, hadoop);
+    }
+
+    private static DataType folderType(
+            String name, Map<String, Path> texts, Optional<InputSchema> table, CsvOptions options) {
+        Optional<DataType> declared = Stream.of(options.types().fields())
+                .filter(column -> InputSchema.key(column.name()).equals(InputSchema.key(name)))
+                .map(StructField::dataType)
+                .findFirst();
+        if (table.isEmpty()) {
+            return declared.orElseGet(() -> FolderColumns.parquetType(texts.keySet()));
+        }
+        DataType type = table.get().typeOf(name);
+        if (declared.isEmpty()) {
+            texts.forEach((text, file) -> FolderColumns.requireKeptAsWritten(name, type, text, file));
+        } else if (!declared.get().equals(type)) {
+            throw table.get().cannotRetype(name, type, declared.get());
+        }
+        return type;
     }
 
     /** All files of a listing have the same columns, so its first one stands for them in messages. */
