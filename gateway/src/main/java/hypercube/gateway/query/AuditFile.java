@@ -15,11 +15,16 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** The audit log's file. It stays open when a thread that uses it is interrupted, as a cancelled query's is. */
 final class AuditFile {
+    private final Path file;
     private final OutputStream out;
     /** A pipe or a device has nothing to sync. */
     private final Optional<FileChannel> onDisk;
 
+    /** A full disk or a loss of power may have left half a line, which the next must not go on from. */
+    private boolean mayBeCut = true;
+
     AuditFile(Path file) throws IOException {
+        this.file = file;
         Path folder = file.toAbsolutePath().getParent();
         Files.createDirectories(folder);
         out = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -31,9 +36,22 @@ final class AuditFile {
         }
     }
 
-    void append(byte[] line) {
+    private static boolean endsWithinALine(Path file) throws IOException {
+        try (var in = Files.newInputStream(file)) {
+            in.skipNBytes(Math.max(0, Files.size(file) - 1));
+            int last = in.read();
+            return last >= 0 && last != '\n';
+        }
+    }
+
+    synchronized void append(byte[] line) {
         try {
+            if (mayBeCut && onDisk.isPresent() && endsWithinALine(file)) {
+                out.write('\n');
+            }
+            mayBeCut = true;
             out.write(line);
+            mayBeCut = false;
         } catch (IOException e) {
             throw unwritable(e);
         }

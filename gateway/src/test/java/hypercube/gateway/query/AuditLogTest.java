@@ -33,6 +33,17 @@ class AuditLogTest {
     }
 
     @Test
+    void halfALineDoesNotSpoilTheNext(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("audit.jsonl"), "{\"time\":");
+        var log = new AuditLog("m1", Optional.of(file), text -> text);
+        log.starting("bob", "expire");
+        log.starting("ann", "expire");
+        var lines = Files.readAllLines(file);
+        assertEquals(3, lines.size());
+        assertEquals("{\"time\":", lines.get(0));
+    }
+
+    @Test
     void eachStartIsSyncedEvenByAnInterruptedThread(@TempDir Path folder) throws IOException {
         Path file = folder.toRealPath().resolve("new/audit.jsonl");
         Path events = folder.resolve("syncs.jfr");

@@ -381,6 +381,11 @@ class ChangesTest {
     }
 
     @Test
+    void namesThatSparkCannotTellApartAreRefused() {
+        assertRefused(ErrorCode.UNSUPPORTED_INPUT, "two columns", "CREATE OR REPLACE TABLE i (sira INT, `sıra` INT)");
+    }
+
+    @Test
     void toolsCanBrowse() throws Exception {
         assertEquals("[public]", rows("SHOW SCHEMAS"));
         assertEquals("public", session.catalog().currentDatabase());

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -166,8 +168,10 @@ public record InputSchema(String owner, StructType schema, boolean evolves) {
 
     private static Map<String, StructField> byName(String owner, StructType schema) {
         Map<String, StructField> fields = new LinkedHashMap<>();
+        // Spark compares names in both ways, and they differ for letters such as the Turkish dotless i.
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (StructField field : schema.fields()) {
-            if (fields.put(key(field.name()), field) != null) {
+            if (fields.put(key(field.name()), field) != null || !names.add(field.name())) {
                 throw new CodedException(
                         ErrorCode.UNSUPPORTED_INPUT, "%s has two columns named %s.".formatted(owner, field.name()));
             }

@@ -228,7 +228,7 @@ public final class SnapshotMetadata {
             byte[] json = readMetadata(snapshot.metadata());
             Map<String, FileChecksum> seal = SnapshotSeal.read(snapshot.metadata(), json);
             var io = new DiskFileIO(disk, seal);
-            TableMetadata metadata = TableMetadataParser.fromJson(new String(json, UTF_8));
+            TableMetadata metadata = IcebergMetadata.parse(json);
             Map<String, Long> versions =
                     JSON.readValue(metadata.property(FILE_VERSIONS, "{}"), new TypeReference<>() {});
             List<SnapshotContents.File> files = new ArrayList<>();

@@ -2,6 +2,8 @@ package hypercube.store.table;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,7 +20,13 @@ import java.util.TreeMap;
 final class SnapshotSeal {
     private static final String FILES = "hypercube.file-checksums";
     private static final String OWN = "hypercube.metadata-crc32c";
-    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** A property grows with the table's files. */
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build());
 
     private SnapshotSeal() {}
 
