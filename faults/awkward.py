@@ -73,6 +73,7 @@ class BackingUpNemesis(nemesis.Nemesis):
         namenode = self.cluster.processes(role="namenode", leader=True)[0]["address"]
         root = self.cluster.launcher.parent
         build = max((root / "target/dist").glob("build-*"), key=os.path.getmtime)
+        settings = credentials.hadoop_settings(settings)
         java = ("java", f"@{root}/jvm.options", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", f"{settings}:{build}/lib/*")
         shell = ("org.apache.hadoop.fs.FsShell", "-fs", f"hdfs://{namenode}:{NAMENODE_PORT}")
-        return run("env", *credentials.hadoop_variables(), "timeout", HANG_SECONDS, *java, *shell, *words)
+        return run("timeout", HANG_SECONDS, *java, *shell, *words)

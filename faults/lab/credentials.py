@@ -2,6 +2,10 @@
 
 import hmac
 import os
+import ssl
+import subprocess
+import tempfile
+import urllib.request
 
 _secrets = None
 
@@ -22,13 +26,27 @@ def command_line_url(gateways):
     return f"sc://{','.join(gateways)}" + (f"/;ca={_secrets / 'gateway.crt'}" if _secrets else "")
 
 
-def hdfs_web_headers():
-    return {"User-Agent": hmac.digest(_read("cluster.secret").encode(), b"hdfs-web", "sha256").hex()} if _secrets else {}
+def open_hdfs_page(address):
+    """`address` is a URL without its scheme."""
+    handlers = [urllib.request.ProxyHandler({}), *([urllib.request.HTTPSHandler(context=_tls())] if _secrets else [])]
+    return urllib.request.build_opener(*handlers).open(f"{'https' if _secrets else 'http'}://{address}")
 
 
-def hadoop_variables():
-    """As docs/security.md gives them for Hadoop's own tools."""
-    return [f"HADOOP_USER_NAME={_read('hdfs.password')}", "HADOOP_PROXY_USER=operator"] if _secrets else []
+def hadoop_settings(otherwise):
+    """The folder that docs/security.md puts on the class path of Hadoop's own tools."""
+    return _secrets / "hadoop" if _secrets else otherwise
+
+
+def _tls():
+    """Python reads no PKCS12, so OpenSSL converts the cluster's key."""
+    password = hmac.digest(_read("cluster.secret").encode(), b"tls", "sha256").hex()
+    context = ssl.create_default_context(cafile=_secrets / "cluster.crt")
+    context.check_hostname = False
+    with tempfile.NamedTemporaryFile() as pem:
+        convert = ["openssl", "pkcs12", "-in", _secrets / "cluster.p12", "-passin", "stdin", "-nodes", "-out", pem.name]
+        subprocess.run(convert, input=password, text=True, check=True)
+        context.load_cert_chain(pem.name)
+    return context
 
 
 def _read(name):

@@ -2,12 +2,14 @@
 
 import contextlib
 import getpass
+import hmac
 import http.client
 import json
 import os
 import random
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -16,6 +18,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import eavesdropper
 import hdfs_stranger
 from local_cluster import LAUNCHER, TRIANGLES, LocalCluster, triangles
 from pyspark.errors import PySparkException
@@ -297,23 +300,55 @@ class Strangers(unittest.TestCase):
     def test_no_web_page_of_hdfs_is_open(self):
         for port in (9870, 8480, 9864):
             for path in ("/webhdfs/v1/?op=LISTSTATUS", "/jmx", "/conf", "/logs/", "/imagetransfer", "/getJournal"):
-                with self.subTest(port=port, path=path):
-                    self.assertEqual(403, hdfs_stranger.web_status((self.network + "1", port), path))
+                for certificate in (None, self.home / "secrets/cluster.crt"):
+                    refusals = (ssl.SSLError, ConnectionResetError, BrokenPipeError, http.client.BadStatusLine)
+                    with self.subTest(port=port, path=path, tls=bool(certificate)), self.assertRaises(refusals) as refusal:
+                        hdfs_stranger.web_status((self.network + "1", port), path, certificate)
+                    self.assertNotIsInstance(refusal.exception, ssl.SSLCertVerificationError)
 
     def test_no_daemon_of_hdfs_takes_a_strangers_call(self):
         for port, protocol in hdfs_stranger.PROTOCOLS:
             with self.subTest(protocol):
                 reply = hdfs_stranger.call((self.network + "1", port), protocol, getpass.getuser())
-                self.assertIn(b"is not authorized for protocol", reply)
+                self.assertIn(b"SIMPLE authentication is not enabled", reply)
 
-    def test_the_operators_password_opens_the_namenode(self):
-        password = (self.home / "secrets/hdfs.password").read_text().strip()
-        reply = hdfs_stranger.call((self.network + "1", 8020), hdfs_stranger.PROTOCOLS[0][1], password)
-        self.assertIn(b"Unknown method", reply)
+    def test_the_operators_settings_let_hadoops_own_tools_in(self):
+        build = subprocess.run([LAUNCHER, "--print-build"], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+        shell = ["java", "-cp", f"{build}/lib/*:{self.home}/secrets/hadoop", "org.apache.hadoop.fs.FsShell"]
+        subprocess.run([*shell, "-put", self.numbers, "/numbers.csv"], check=True, timeout=900)
+        self.assertEqual(self.numbers.read_bytes(), subprocess.check_output([*shell, "-cat", "/numbers.csv"], timeout=900))
 
-    def test_no_block_is_read_without_a_token(self):
+    @unittest.skipUnless(os.geteuid() == 0, "only root can record packets")
+    def test_an_eavesdropper_gets_no_row_and_nothing_that_opens_a_port(self):
+        names = [random.Random(n).randbytes(12).hex() for n in range(60)]
+        file = self.cluster.folder / "payments.csv"
+        file.write_text("src,dst\n" + "".join(f"{names[n]},{names[(n + 20) % 60]}\n" for n in range(60)))
+        rings = TRIANGLES.replace("count(*)", "x.src").replace("edges", "overheard_payments")
+        with eavesdropper.recording(self.network) as streams:
+            self.cluster.kill("m2")
+            ports = (7070, 2181, 7077, 8019, 8020, 8480, 8485, 9864, 9866, 9867, 9870)
+            with eavesdropper.impersonating(self.network + "2", ports) as heard:
+                self.as_admin("load", f"overheard_payments={file}")
+                self.cluster.wait_until(lambda: heard[7070] and heard[8020] and heard[8485])
+            self.cluster.up()
+            self.assertCountEqual([[name] for name in names], self.as_admin("query", rings)["rows"])
+
+        callers = {target[1] for (_, target), words in streams.items() if words}
+        self.assertLessEqual({2181, 7070, 7077, 7220, 8020, 8480, 8485, 9864, 9866, 9870, 15002}, callers)
+        everything = b"".join([*streams.values(), *(words for said in heard.values() for words in said)])
+        secret, token = ((self.home / "secrets" / name).read_text().strip() for name in ("cluster.secret", "operator.token"))
+        purposes = ("hdfs", "hdfs-web", "hdfs-rpc", "tls", "web", "spark")
+        passwords = [hmac.digest(secret.encode(), purpose.encode(), "sha256").hex() for purpose in purposes]
+        texts = (secret, token, *passwords, *names, "overheard_payments", "/hypercube/data", "parquet-mr", "Authorization")
+        self.assertEqual([], [text for text in texts if text.encode() in everything])
+
+        for port, start, refusal in ((8020, b"hrpc", b"DIGEST-MD5: "), (8485, b"hrpc", b"DIGEST-MD5: "), (9866, b"\x16", b"\x16")):
+            whole = [(target, words) for (_, target), words in streams.items() if target[1] == port and words.startswith(start)]
+            self.assertIn(refusal, eavesdropper.replay(*max(whole, key=lambda one: len(one[1]))))
+
+    def test_no_block_is_read_without_the_key(self):
         meta = next(self.cluster.disk("m1").glob("datanode/current/BP-*/current/finalized/**/blk_*.meta"))
-        self.assertEqual(hdfs_stranger.BAD_TOKEN, hdfs_stranger.read_block((self.network + "1", 9866), meta))
+        self.assertEqual(hdfs_stranger.TLS_ALERT, hdfs_stranger.read_block((self.network + "1", 9866), meta))
 
     def test_no_other_user_of_a_machine_reads_its_journal_or_its_logs(self):
         for machine in ("m1", "m2", "m3"):

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import socket
+import ssl
 import struct
 
 PROTOCOLS = [
@@ -16,12 +17,18 @@ PROTOCOLS = [
     (9867, "org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol"),
     (9867, "org.apache.hadoop.hdfs.server.protocol.InterDatanodeProtocol"),
 ]
-BAD_TOKEN = 5
+TLS_ALERT = b"\x15\x03\x03"
 TIMEOUT_SECONDS = 60
 
 
-def web_status(address, path):
-    with contextlib.closing(http.client.HTTPConnection(*address, timeout=TIMEOUT_SECONDS)) as connection:
+def web_status(address, path, certificate=None):
+    """Over TLS if it is given the server's certificate. It has no key of its own."""
+    connection = http.client.HTTPConnection(*address, timeout=TIMEOUT_SECONDS)
+    if certificate:
+        tls = ssl.create_default_context(cafile=certificate)
+        tls.check_hostname = False
+        connection = http.client.HTTPSConnection(*address, timeout=TIMEOUT_SECONDS, context=tls)
+    with contextlib.closing(connection):
         connection.request("GET", path)
         return connection.getresponse().status
 
@@ -36,16 +43,14 @@ def call(address, protocol, user):
 
 
 def read_block(address, meta):
-    """The status with which a DataNode answers a read of the block that has this file of checksums."""
+    """The first bytes with which a DataNode answers a read of the block that has this file of checksums."""
     pool = next(part for part in meta.parts if part.startswith("BP-"))
     _, block, generation = meta.stem.split("_")
     empty_token = message(b"", b"", b"", b"")
     header = message(message(message(pool.encode(), int(block), int(generation)), empty_token), b"stranger")
     with socket.create_connection(address, TIMEOUT_SECONDS) as connection, connection.makefile("rb") as replies:
         connection.sendall(struct.pack(">hb", 28, 81) + delimited(message(header, 0, 1)))
-        while replies.read(1)[0] >= 0x80:  # The reply's length.
-            pass
-        return replies.read(2)[1]
+        return replies.read(len(TLS_ALERT))
 
 
 def packet(call_id, *messages):

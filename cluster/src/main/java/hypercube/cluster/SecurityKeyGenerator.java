@@ -2,6 +2,7 @@ package hypercube.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.cluster.spec.DaemonRole;
@@ -37,8 +38,10 @@ public final class SecurityKeyGenerator {
         }
         Files.deleteIfExists(secrets.webPassword());
         writePrivately(secrets.webPassword(), secrets.password("web") + "\n");
-        Files.deleteIfExists(secrets.hdfsPassword());
-        writePrivately(secrets.hdfsPassword(), secrets.hdfsUser() + "\n");
+        Files.createDirectories(secrets.hdfsSettings().getParent());
+        Files.deleteIfExists(secrets.hdfsSettings());
+        writePrivately(secrets.hdfsSettings(), "");
+        HdfsSettings.writeForTools(spec, secrets.hdfsSettings());
         if (!Files.exists(secrets.certificate())) {
             certify(spec, secrets);
         }

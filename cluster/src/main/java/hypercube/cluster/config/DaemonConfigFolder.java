@@ -30,7 +30,7 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
         var ownerOnly = PosixFilePermissions.fromString("rwx------");
         Files.setPosixFilePermissions(path(), ownerOnly);
         if (context.spec().secrets().isPresent()) {
-            // The journal and the logs may hold the names that are HDFS's passwords. Executors' logs lie in scratch.
+            // They hold rows, and settings with passwords. Executors' files lie in scratch.
             Files.setPosixFilePermissions(
                     Files.createDirectories(context.folders().scratch()), ownerOnly);
             Files.setPosixFilePermissions(context.folders().root(), ownerOnly);

@@ -4,10 +4,8 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
-import hypercube.cluster.spec.SecretsFolder;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +23,7 @@ public final class HdfsSettings {
 
     public static final String STORE = URL + "/hypercube";
 
-    static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
+    private static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
 
     /** The class is given by name, since only HDFS's own daemons can load it. */
     private static final String SYNCING_DATASET =
@@ -50,12 +48,7 @@ public final class HdfsSettings {
         hdfs.noticeSilence();
         hdfs.mendQuickly();
         hdfs.knowNoUsers();
-        context.hdfsPasswords().ifPresent(passwords -> {
-            passwords.addClientSettings(hdfs.settings);
-            if (JvmCommand.runsOnHdfs(role)) {
-                passwords.addDaemonSettings(hdfs.settings);
-            }
-        });
+        context.spec().secrets().map(HdfsSecurity::new).ifPresent(security -> hdfs.secure(security, role));
         return hdfs.settings.setAll(context.spec().hadoopSettings());
     }
 
@@ -68,13 +61,15 @@ public final class HdfsSettings {
                 .set("dfs.client.failover.sleep.base.millis", 1)
                 .set("dfs.client.retry.max.attempts", 1)
                 .addTo(new Configuration());
-        var user = context.spec().secrets().map(SecretsFolder::hdfsUser).orElse(null);
-        try {
-            return (DistributedFileSystem) FileSystem.newInstance(URI.create(url), conf, user);
-        } catch (InterruptedException stopping) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the supervisor is stopping");
-        }
+        return (DistributedFileSystem) FileSystem.newInstance(URI.create(url), conf);
+    }
+
+    /** Writes all that Hadoop's own tools need to reach a secure cluster's HDFS, from any computer. */
+    public static void writeForTools(ClusterSpec spec, Path file) throws IOException {
+        var settings = new DaemonSettings();
+        nameTheNameNodes(spec, settings);
+        new HdfsSecurity(spec.secrets().orElseThrow()).addClientSettings(settings, spec);
+        settings.writeXml(file);
     }
 
     /** For a command that uses the store from beside a machine. */
@@ -87,29 +82,34 @@ public final class HdfsSettings {
         return context.folders().root().resolve("drained-datanodes");
     }
 
-    private void nameTheLeaders() {
+    private static void nameTheNameNodes(ClusterSpec spec, DaemonSettings settings) {
         var namenodes = spec.with(DaemonRole.NAMENODE);
-        var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
         settings.set("fs.defaultFS", URL)
                 .set("dfs.nameservices", SERVICE)
                 .set(
                         "dfs.ha.namenodes." + SERVICE,
-                        namenodes.stream().map(this::id).collect(Collectors.joining(",")))
-                .set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE)
-                .set(PROXY_PROVIDER, "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
+                        namenodes.stream().map(namenode -> id(spec, namenode)).collect(Collectors.joining(",")))
+                .set(PROXY_PROVIDER, "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+        for (var namenode : namenodes) {
+            var suffix = SERVICE + "." + id(spec, namenode);
+            settings.set("dfs.namenode.rpc-address." + suffix, spec.endpoint(namenode, Port.NAMENODE))
+                    .set("dfs.namenode.http-address." + suffix, spec.endpoint(namenode, Port.NAMENODE_WEB))
+                    .set("dfs.namenode.https-address." + suffix, spec.endpoint(namenode, Port.NAMENODE_WEB));
+        }
+    }
+
+    private void nameTheLeaders() {
+        nameTheNameNodes(spec, settings);
+        var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
+        settings.set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE)
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 .set(StoreDisk.NEVER_STALE_PREFIX + SERVICE, true)
                 // The journals' epochs shut a deposed NameNode out, and ConfirmingNameNode extends that to replies.
                 .set("dfs.ha.fencing.methods", "shell(true)");
-        for (var namenode : namenodes) {
-            var suffix = SERVICE + "." + id(namenode);
-            settings.set("dfs.namenode.rpc-address." + suffix, spec.endpoint(namenode, Port.NAMENODE))
-                    .set("dfs.namenode.http-address." + suffix, spec.endpoint(namenode, Port.NAMENODE_WEB));
-        }
     }
 
-    private String id(Machine namenode) {
+    private static String id(ClusterSpec spec, Machine namenode) {
         return "nn" + spec.with(DaemonRole.NAMENODE).indexOf(namenode);
     }
 
@@ -136,7 +136,7 @@ public final class HdfsSettings {
                 .set("dfs.datanode.http.address", context.endpoint(Port.DATANODE_WEB))
                 .set("ipc.server.listen.queue.size", 4096);
         if (spec.with(DaemonRole.NAMENODE).contains(context.machine())) {
-            settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(context.machine()));
+            settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(spec, context.machine()));
         }
     }
 
@@ -213,7 +213,20 @@ public final class HdfsSettings {
                 .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
     }
 
-    /** Whoever is let in may do everything. On a secure cluster, {@link HdfsPasswords} decides who that is. */
+    private void secure(HdfsSecurity security, DaemonRole role) {
+        if (!JvmCommand.runsOnHdfs(role)) {
+            security.addClientSettings(settings, spec);
+            return;
+        }
+        security.addDaemonSettings(settings);
+        settings.set("dfs.journalnode.https-address", context.endpoint(Port.JOURNAL_WEB))
+                .set("dfs.datanode.https.address", context.endpoint(Port.DATANODE_WEB));
+        if (role == DaemonRole.DATANODE) {
+            security.addDataNodeSettings(settings);
+        }
+    }
+
+    /** Whoever is let in may do everything. On a secure cluster, {@link HdfsSecurity} decides who that is. */
     private void knowNoUsers() {
         settings.set("dfs.permissions.enabled", false)
                 .set("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");

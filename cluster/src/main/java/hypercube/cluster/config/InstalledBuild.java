@@ -51,7 +51,7 @@ public record InstalledBuild(Path root, Path folder) {
         }
     }
 
-    /** Two jars of ours come too, for {@link OwnAddressSockets} and {@link HdfsWebGuard}. */
+    /** Two jars of ours come too, for {@link OwnAddressSockets} and {@link HdfsSecurity}. */
     String hdfsClassPath() throws IOException {
         return String.join(
                 File.pathSeparator,

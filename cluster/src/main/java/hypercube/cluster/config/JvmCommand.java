@@ -91,9 +91,6 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
             options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
                     + context.machine().address());
         }
-        if (runsOnHdfs(role)) {
-            context.hdfsPasswords().ifPresent(passwords -> options.addAll(passwords.daemonOptions()));
-        }
         context.spec()
                 .secrets()
                 .ifPresent(secrets -> options.addAll(

@@ -6,7 +6,6 @@ import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.MachineFolders;
 import hypercube.cluster.spec.Port;
 import java.util.List;
-import java.util.Optional;
 
 /** One machine's place in a cluster, and the build that it runs. */
 public record NodeContext(ClusterSpec spec, Machine machine, InstalledBuild build) {
@@ -16,11 +15,6 @@ public record NodeContext(ClusterSpec spec, Machine machine, InstalledBuild buil
 
     public String endpoint(Port port) {
         return spec.endpoint(machine, port);
-    }
-
-    /** Empty unless the cluster is secure. */
-    public Optional<HdfsPasswords> hdfsPasswords() {
-        return spec.secrets().map(HdfsPasswords::new);
     }
 
     /** The other machines that have the role. */

@@ -2,6 +2,7 @@ package hypercube.cluster.config;
 
 import static java.util.stream.Collectors.joining;
 
+import hypercube.cluster.hdfs.SecureHdfs;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
@@ -131,6 +132,7 @@ public final class SparkSettings {
                         .set("spark.hypercube.gateway.tls.key", secrets.privateKey())
                         .set("spark.hypercube.gateway.supervisorKey", secrets.keyFile())
                         .set("spark.hypercube.gateway.supervisorPassword", secrets.keyPassword())
+                        .set("spark.hadoop.fs.hdfs.impl", SecureHdfs.class.getName())
                         .set("spark.hypercube.gateway.adminTokenFile", secrets.operatorToken()));
         // The operator's options come after that file and never replace it, since it also selects the executor's build.
         var javaOptions = ExecutorOptions.argumentFor(context.build()) + " "

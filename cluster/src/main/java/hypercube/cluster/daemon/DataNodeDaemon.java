@@ -36,7 +36,11 @@ public final class DataNodeDaemon implements Daemon {
                 "no NameNode runs");
         heardSinceNanos = OptionalLong.empty();
         Files.createDirectories(context.folders().of(DaemonRole.DATANODE));
-        return new JvmCommand(context, DaemonRole.DATANODE).of("org.apache.hadoop.hdfs.server.datanode.DataNode");
+        return new JvmCommand(context, DaemonRole.DATANODE)
+                .of(
+                        context.spec().secrets().isPresent()
+                                ? "hypercube.cluster.hdfs.DataNodeWithTls"
+                                : "org.apache.hadoop.hdfs.server.datanode.DataNode");
     }
 
     @Override

@@ -13,14 +13,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 
 /** Small requests with a time limit, from a JVM that must stay small. Any answer but success is an IOException. */
 public record HttpRequests(Duration timeout, Map<String, String> headers, Optional<SSLContext> tls) {
     public static final ObjectMapper JSON = new ObjectMapper();
+
+    /** The JDK uses a connection again only for the same factory, and a context makes a new one each time. */
+    private static final Map<SSLContext, SSLSocketFactory> FACTORIES = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Without TLS. */
     public HttpRequests(Duration timeout, Map<String, String> headers) {
@@ -55,7 +61,8 @@ public record HttpRequests(Duration timeout, Map<String, String> headers, Option
     private InputStream open(String method, String url) throws IOException {
         var connection = (HttpURLConnection)
                 new URL((tls.isPresent() ? "https://" : "http://") + url).openConnection(Proxy.NO_PROXY);
-        tls.ifPresent(context -> ((HttpsURLConnection) connection).setSSLSocketFactory(context.getSocketFactory()));
+        tls.ifPresent(context -> ((HttpsURLConnection) connection)
+                .setSSLSocketFactory(FACTORIES.computeIfAbsent(context, SSLContext::getSocketFactory)));
         connection.setRequestMethod(method);
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) timeout.toMillis());

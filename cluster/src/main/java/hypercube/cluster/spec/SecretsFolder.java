@@ -74,14 +74,9 @@ public record SecretsFolder(Path folder) {
         return "Basic " + Base64.getEncoder().encodeToString(("operator:" + password("web")).getBytes(UTF_8));
     }
 
-    /** Where the operator finds {@link #hdfsUser}, for Hadoop's own tools. */
-    public Path hdfsPassword() {
-        return folder.resolve("hdfs.password");
-    }
-
-    /** The only user whom the cluster's HDFS admits. Its name is a password. */
-    public String hdfsUser() {
-        return password("hdfs");
+    /** The settings with which Hadoop's own tools reach the cluster's HDFS. They hold passwords. */
+    public Path hdfsSettings() {
+        return folder.resolve("hadoop/core-site.xml");
     }
 
     /** A password for one purpose, from which neither the secret nor another purpose's password can be worked out. */

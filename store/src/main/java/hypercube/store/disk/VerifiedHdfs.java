@@ -11,7 +11,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.util.Progressable;
 
 /** HDFS for writers that are not ours, such as Spark's: each file that they create is a {@link VerifiedOutput}. */
-public final class VerifiedHdfs extends DistributedFileSystem {
+public class VerifiedHdfs extends DistributedFileSystem {
     /** The shorter forms of {@code create} all end here. */
     @Override
     public FSDataOutputStream create(

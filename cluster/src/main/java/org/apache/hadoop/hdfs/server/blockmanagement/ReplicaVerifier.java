@@ -1,5 +1,6 @@
 package org.apache.hadoop.hdfs.server.blockmanagement;
 
+import hypercube.cluster.hdfs.TlsTransferClient;
 import java.io.IOException;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.DFSClient;
@@ -20,6 +21,7 @@ record ReplicaVerifier(NameNode namenode) {
     /** A copy that fails its checksums is reported, so the caller must not hold the NameNode's lock. */
     boolean isIntact(LocatedBlock copy) {
         try (var client = new DFSClient(namenode.getNameNodeAddress(), namenode.getConf())) {
+            TlsTransferClient.installIn(client, namenode.getConf());
             try {
                 return readableBytes(client, copy) == copy.getBlockSize();
             } catch (ChecksumException damaged) {
