@@ -342,8 +342,9 @@ class Strangers(unittest.TestCase):
         texts = (secret, token, *passwords, *names, "overheard_payments", "/hypercube/data", "parquet-mr", "Authorization")
         self.assertEqual([], [text for text in texts if text.encode() in everything])
 
-        for port, start, refusal in ((8020, b"hrpc", b"DIGEST-MD5: "), (8485, b"hrpc", b"DIGEST-MD5: "), (9866, b"\x16", b"\x16")):
-            whole = [(target, words) for (_, target), words in streams.items() if target[1] == port and words.startswith(start)]
+        rpc, tls = b"hrpc", b"\x16\x03\x03"
+        for port, start, refusal in ((8020, rpc, b"DIGEST-MD5: "), (8485, rpc, b"DIGEST-MD5: "), (9866, tls, tls)):
+            whole = [(to, words) for (_, to), words in streams.items() if to[1] == port and words.startswith(start)]
             self.assertIn(refusal, eavesdropper.replay(*max(whole, key=lambda one: len(one[1]))))
 
     def test_no_block_is_read_without_the_key(self):

@@ -74,7 +74,8 @@ def replay(address: Address, words: bytes) -> bytes:
     """All that a server answers before it hangs up. One that goes on serving makes this time out."""
     answer = b""
     with socket.create_connection(address, TIMEOUT_SECONDS) as connection, contextlib.suppress(ConnectionError):
-        connection.sendall(words)
+        with contextlib.suppress(ConnectionError):  # It may answer and hang up before the end.
+            connection.sendall(words)
         while more := connection.recv(1 << 16):
             answer += more
     return answer
