@@ -17,7 +17,7 @@ That serves every writer: data files, manifests, results, nights, backups, users
 | The writer fails the file | One broken connection would fail a load |
 | Sync at the DataNode | Chosen. `dfs.datanode.fsdataset.factory` is HDFS's own way to replace the storage |
 
-The DataNodes of another HDFS are not ours to change. There such a block still survives any one machine's crash, but not a loss of power on all of its machines before their kernels have written it.
+The DataNodes of another HDFS are not ours to change. There [the writer takes the first option](bug-recovered-close-on-another-hdfs.md).
 
 **Test.** `SyncingDatasetTest` breaks a connection at the close, and has a file closed for its writer. The JVM's flight recorder tells which paths were synced, and both cases fail without the fix.
 `faults/run unsaved` closes every block by a recovery, and then cuts the power. It has not been run without the fix. The loss needs the power to fail before any other sync, and on a busy computer the tester's case once passed without the fix.

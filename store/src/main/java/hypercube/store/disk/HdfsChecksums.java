@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -53,7 +54,7 @@ final class HdfsChecksums implements DiskChecksums {
     private List<String> verifiedIn(String folder) throws IOException {
         List<String> verified = new ArrayList<>();
         try {
-            for (FileStatus file : hdfs().listStatus(disk.path(folder))) {
+            for (FileStatus file : ask(hdfs -> hdfs.listStatus(disk.path(folder)))) {
                 String name = folder + "/" + file.getPath().getName();
                 if (identity((HdfsFileStatus) file).equals(verifiedIdentities.getIfPresent(name))) {
                     verified.add(name);
@@ -137,7 +138,11 @@ final class HdfsChecksums implements DiskChecksums {
     }
 
     private HdfsFileStatus status(String name) throws IOException {
-        return (HdfsFileStatus) hdfs().getFileStatus(disk.path(name));
+        return (HdfsFileStatus) ask(hdfs -> hdfs.getFileStatus(disk.path(name)));
+    }
+
+    private <T> T ask(IOFunction<DistributedFileSystem, T> request) throws IOException {
+        return new HdfsDisk(disk.root(), disk.hadoop()).ask(request);
     }
 
     private DistributedFileSystem hdfs() throws IOException {

@@ -3,9 +3,7 @@ package hypercube.store.disk;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -13,29 +11,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.HAUtilClient;
-import org.apache.hadoop.ipc.RemoteException;
-import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A folder on HDFS, whose NameNode syncs each change of a name before it answers. */
 record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     private static final int BUFFER_BYTES = 1 << 16;
-    private static final Duration LONGEST_FAILOVER = Duration.ofSeconds(20);
-    private static final long POLL_MILLIS = 200;
 
     @Override
     public Optional<Instant> modified(String name) throws IOException {
         try {
-            return Optional.of(
-                    Instant.ofEpochMilli(hdfs().getFileStatus(path(name)).getModificationTime()));
+            return Optional.of(Instant.ofEpochMilli(
+                    ask(hdfs -> hdfs.getFileStatus(path(name))).getModificationTime()));
         } catch (FileNotFoundException absent) {
             return Optional.empty();
         }
@@ -43,15 +40,18 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
 
     @Override
     public byte[] read(String name) throws IOException {
-        try (InputStream in = hdfs().open(path(name))) {
-            return in.readAllBytes();
-        }
+        return ask(hdfs -> {
+            try (InputStream in = hdfs.open(path(name))) {
+                return in.readAllBytes();
+            }
+        });
     }
 
     @Override
     public List<Entry> list(String folder) throws IOException {
         try {
-            return Arrays.stream(hdfs().listStatus(path(folder)))
+            FileStatus[] files = ask(hdfs -> hdfs.listStatus(path(folder)));
+            return Arrays.stream(files)
                     .map(file -> new Entry(file.getPath().getName(), Instant.ofEpochMilli(file.getModificationTime())))
                     .toList();
         } catch (FileNotFoundException absent) {
@@ -62,8 +62,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     @Override
     public Map<String, String[]> hosts(String folder) throws IOException {
         Map<String, String[]> hosts = new HashMap<>();
-        for (var files = hdfs().listLocatedStatus(path(folder)); files.hasNext(); ) {
-            LocatedFileStatus file = files.next();
+        for (LocatedFileStatus file : ask(hdfs -> RemoteIterators.toList(hdfs.listLocatedStatus(path(folder))))) {
             if (file.getLen() > 0) {
                 hosts.put(file.getPath().getName(), file.getBlockLocations()[0].getHosts());
             }
@@ -73,22 +72,26 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
 
     @Override
     public void makeFolder(String folder) throws IOException {
-        hdfs().mkdirs(path(folder));
+        ask(hdfs -> hdfs.mkdirs(path(folder)));
     }
 
     /** SYNC_BLOCK makes each DataNode sync the block and its folder, whatever {@code synconclose} says. */
     @Override
     public OutputStream create(String name) throws IOException {
         DistributedFileSystem hdfs = hdfs();
-        var out = hdfs.createNonRecursive(
+        EnumSet<CreateFlag> replacing = EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK);
+        return SyncedOutput.create(
+                hdfs,
                 path(name),
-                FsPermission.getFileDefault(),
-                EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK),
-                BUFFER_BYTES,
-                hdfs.getDefaultReplication(root),
-                hdfs.getDefaultBlockSize(root),
-                null);
-        return new VerifiedOutput(hdfs, path(name), out);
+                replacing,
+                flags -> hdfs.createNonRecursive(
+                        path(name),
+                        FsPermission.getFileDefault(),
+                        flags,
+                        BUFFER_BYTES,
+                        hdfs.getDefaultReplication(root),
+                        hdfs.getDefaultBlockSize(root),
+                        null));
     }
 
     @Override
@@ -126,53 +129,30 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     }
 
     /**
-     * Our own cluster's HDFS needs nothing. In another, a NameNode that was deposed and not fenced still answers reads. It
-     * cannot journal a change. Nor can one in safe mode, which is therefore believed only if there is no other that could
-     * have taken over. If there is one, it soon leads. This does not replace fencing, since a client may change NameNode
-     * between any two calls.
+     * Our own cluster's HDFS needs nothing. Another shows a change before it is journalled, and may have a deposed NameNode.
+     * A lone NameNode in safe mode journals nothing, and is believed.
      */
     @Override
     public void catchUp(String folder) throws IOException {
-        if (isNeverStale(hdfs())) {
-            return;
-        }
-        long deadline = System.nanoTime() + LONGEST_FAILOVER.toNanos();
-        while (true) {
-            try {
-                sync(folder);
-                return;
-            } catch (FileNotFoundException | AccessControlException unchangeable) {
-                return;
-            } catch (RemoteException failure) {
-                boolean isInSafeMode = failure.getClassName().endsWith(".SafeModeException");
-                if (isInSafeMode && !HAUtilClient.isLogicalUri(hdfs().getConf(), hdfs().getUri())) {
-                    return;
-                }
-                if (!isInSafeMode || System.nanoTime() - deadline > 0) {
-                    throw failure;
-                }
-                pause();
-            }
-        }
+        ConfirmedReads.catchUp(hdfs(), path(folder));
     }
 
-    /** Whether this is our own cluster's HDFS. */
-    static boolean isNeverStale(DistributedFileSystem hdfs) {
-        return hdfs.getConf().getBoolean(NEVER_STALE_PREFIX + hdfs.getUri().getHost(), false);
-    }
-
-    private static void pause() throws InterruptedIOException {
-        try {
-            Thread.sleep(POLL_MILLIS);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while the NameNode was in safe mode");
-        }
+    /** Whether this is an HDFS, and not our own cluster's. */
+    static boolean isForeign(FileSystem system) {
+        return system instanceof DistributedFileSystem
+                && !system.getConf()
+                        .getBoolean(NEVER_STALE_PREFIX + system.getUri().getHost(), false);
     }
 
     @Override
     public void delete(String name) throws IOException {
-        hdfs().delete(path(name), true);
+        ask(hdfs -> hdfs.delete(path(name), true));
+    }
+
+    /** A change that finds nothing to do journals nothing, and so is as much in doubt as a read. */
+    <T> T ask(IOFunction<DistributedFileSystem, T> request) throws IOException {
+        DistributedFileSystem hdfs = hdfs();
+        return ConfirmedReads.read(hdfs, root, () -> request.apply(hdfs));
     }
 
     private DistributedFileSystem hdfs() throws IOException {

@@ -10,7 +10,7 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.util.Progressable;
 
-/** HDFS for writers that are not ours, such as Spark's: each file that they create is a {@link VerifiedOutput}. */
+/** HDFS for writers that are not ours, such as Spark's: each file that they create is synced, and a {@link VerifiedOutput}. */
 public class VerifiedHdfs extends DistributedFileSystem {
     /** The shorter forms of {@code create} all end here. */
     @Override
@@ -24,7 +24,10 @@ public class VerifiedHdfs extends DistributedFileSystem {
             Progressable progress,
             ChecksumOpt checksums)
             throws IOException {
-        var out = super.create(file, permission, flags, bufferBytes, copies, blockBytes, progress, checksums);
-        return new VerifiedOutput(this, file, out);
+        return SyncedOutput.create(
+                this,
+                file,
+                flags,
+                chosen -> super.create(file, permission, chosen, bufferBytes, copies, blockBytes, progress, checksums));
     }
 }

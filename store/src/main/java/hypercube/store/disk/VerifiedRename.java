@@ -5,7 +5,6 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
  * An atomic rename that a NameNode's failover cannot take back once it has returned.
@@ -18,10 +17,10 @@ public final class VerifiedRename {
 
     public static void rename(FileSystem disk, Path source, Path target, Rename option) throws IOException {
         FileUtil.rename(disk, source, target, option);
-        if (disk instanceof DistributedFileSystem hdfs && !HdfsDisk.isNeverStale(hdfs)) {
+        if (HdfsDisk.isForeign(disk)) {
             // Either this change is journalled after the rename, or a successor has made it, which is asked next.
-            hdfs.setTimes(target.getParent(), System.currentTimeMillis(), -1);
-            if (hdfs.exists(source)) {
+            disk.setTimes(target.getParent(), System.currentTimeMillis(), -1);
+            if (ConfirmedReads.read(disk, target.getParent(), () -> disk.exists(source))) {
                 throw new IOException(
                         "A NameNode failed before it had saved the renaming of %s to %s.".formatted(source, target));
             }

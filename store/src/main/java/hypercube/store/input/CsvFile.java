@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.ConfirmedReads;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import org.apache.commons.io.input.ReaderInputStream;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
 /**
@@ -126,7 +128,8 @@ record CsvFile(String path, long bytes, List<String[]> partition, CsvOptions opt
 
     private InputStream open(Configuration hadoop) throws IOException {
         Path file = new Path(path);
-        return file.getFileSystem(hadoop).open(file);
+        FileSystem system = file.getFileSystem(hadoop);
+        return ConfirmedReads.readLatest(system, file.getParent(), () -> system.open(file));
     }
 
     /** The text from an offset on. Offsets count from after the byte order mark. */

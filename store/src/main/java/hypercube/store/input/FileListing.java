@@ -2,6 +2,7 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.ConfirmedReads;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.ParallelIo;
 import java.io.FileNotFoundException;
@@ -58,7 +59,8 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
             if (isLocal(system) && location.contains("..")) {
                 path = LocationParser.onDisk(location);
             }
-            return list(location, system, system.makeQualified(path));
+            Path qualified = system.makeQualified(path);
+            return ConfirmedReads.readLatest(system, qualified, () -> list(location, system, qualified));
         } catch (IllegalArgumentException | FileNotFoundException bad) {
             throw new CodedException(
                     ErrorCode.FILE_NOT_FOUND, "Cannot find '%s': %s".formatted(location, bad.getMessage()), bad);
@@ -80,7 +82,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
     /** Called once the files have been read: one that has changed since it was listed may have been read in part. */
     public void requireUnchanged() {
         readEach(listed -> {
-            FileStatus now = system.getFileStatus(listed.getPath());
+            FileStatus now = ConfirmedReads.read(system, base, () -> system.getFileStatus(listed.getPath()));
             if (now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime()) {
                 throw ReadErrorClassifier.changed(listed.getPath());
             }

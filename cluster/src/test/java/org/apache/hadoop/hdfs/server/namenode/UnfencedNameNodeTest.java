@@ -1,11 +1,21 @@
 package org.apache.hadoop.hdfs.server.namenode;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.disk.StoreDisk;
+import hypercube.store.input.FileListing;
 import hypercube.testing.KnownIssue;
 import java.io.IOException;
+import java.security.PrivilegedExceptionAction;
+import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.ExitUtil;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -18,13 +28,9 @@ class UnfencedNameNodeTest extends NameNodePair {
     }
 
     @Test
-    @KnownIssue(name = "foreign-hdfs-deposed-namenode", failsWith = "the new file is still listed")
     void aStoreThatHasCaughtUpDoesNotFallBackOnADeposedNameNode() throws IOException {
         deposeTheFirstAndMake("/old/new");
-        Configuration settings = settings("second");
-        settings.set("dfs.ha.namenodes.pair", "second,first");
-        settings.setBoolean("dfs.client.failover.random.order", false);
-        StoreDisk disk = StoreDisk.at("hdfs://pair/", settings);
+        StoreDisk disk = StoreDisk.at("hdfs://pair/", beginningAt("second,first"));
         disk.catchUp("old");
         assertEquals(1, disk.list("old").size());
 
@@ -32,8 +38,78 @@ class UnfencedNameNodeTest extends NameNodePair {
         try {
             assertEquals(1, disk.list("old").size(), "the new file is still listed");
         } catch (IOException noLeader) {
+            endTheFirst();
             second.transitionToActive();
             assertEquals(1, disk.list("old").size());
         }
+    }
+
+    @Test
+    void aStoreThatTheDeposedNameNodeNeverKnewIsNotEmpty() throws Exception {
+        deposeTheFirstAndMake("/store/versions/1");
+        assertFindsTheNewFile(UserGroupInformation.getCurrentUser(), "store/versions");
+    }
+
+    @Test
+    void aUserWhoMayOnlyReadTheStoreCatchesUpInAnotherFolder() throws Exception {
+        client.mkdirs("/tmp", null, true);
+        client.setPermission("/tmp", new FsPermission("1777"));
+        deposeTheFirstAndMake("/old/new");
+        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
+    }
+
+    @Test
+    @KnownIssue(name = "read-only-user-at-deposed-namenode", failsWith = "the new file is listed")
+    void soDoesOneWhoMayWriteNowhere() throws Exception {
+        deposeTheFirstAndMake("/old/new");
+        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
+    }
+
+    @Test
+    void aLoadFindsAllOfItsInput() throws Exception {
+        client.create("/old/monday.csv", false).close();
+        deposeTheFirstAndMake("/new");
+        try (var other = new DFSClient(second.getNameNodeAddress(), settings("second"))) {
+            other.create("/old/tuesday.csv", false).close();
+        }
+        FileListing input =
+                repeatedIfTheFirstExits(() -> FileListing.of("hdfs://pair/old/*.csv", beginningAt("first,second")));
+        assertEquals(2, input.files().size());
+    }
+
+    private void assertFindsTheNewFile(UserGroupInformation user, String folder) throws Exception {
+        StoreDisk disk = StoreDisk.at("hdfs://pair/", beginningAt("first,second"));
+        PrivilegedExceptionAction<Integer> count = () -> {
+            disk.catchUp(folder);
+            return disk.list(folder).size();
+        };
+        assertEquals(1, repeatedIfTheFirstExits(() -> user.doAs(count)), "the new file is listed");
+    }
+
+    private <T> T repeatedIfTheFirstExits(Callable<T> request) throws Exception {
+        try {
+            return request.call();
+        } catch (IOException | RuntimeException failure) {
+            endTheFirst();
+            return request.call();
+        }
+    }
+
+    /** A NameNode whose write the journals refuse ends its process. In a test's process that only fails the call. */
+    private void endTheFirst() {
+        assertTrue(ExitUtil.terminateCalled(), "the deposed NameNode has tried to exit");
+        ((NameNodeRpcServer) first.getRpcServer()).stop();
+    }
+
+    private Configuration beginningAt(String namenodes) {
+        Configuration settings = settings("second");
+        settings.set("dfs.ha.namenodes.pair", namenodes);
+        settings.setBoolean("dfs.client.failover.random.order", false);
+        return settings;
+    }
+
+    @AfterEach
+    void forgetTheClients() throws IOException {
+        FileSystem.closeAll();
     }
 }
