@@ -45,7 +45,31 @@ Three losses came from assuming what HDFS does: [a deposed NameNode's commands](
 | A new user or limit | A hidden file is written, and renamed over the old one |
 | A revoked user | One `delete`. A deposed NameNode that lacks the file cannot answer it |
 
-ZooKeeper holds none of these. It only elects a NameNode and a master, and a wrong election is safe, since the journals' epochs decide whose changes count. We did not read its sources.
+## ZooKeeper
+
+No step above calls ZooKeeper. It only elects. We followed one of its writes through the sources of ZooKeeper 3.9.4.
+
+| Step | What makes it durable |
+|---|---|
+| The leader numbers the change with its epoch, and proposes it | Nothing yet |
+| Each member logs it | `SyncRequestProcessor.flush` calls `FileTxnLog.commit`, which syncs the file's data, and only then passes it on to be acknowledged. We leave `forceSync` on |
+| `Leader.tryToCommit` | It needs a majority's acknowledgements, and the change before it |
+| The client's server applies it and replies | It comes after the commit |
+
+| If | Then |
+|---|---|
+| A leader is elected | Both epochs are written to a file that is synced and renamed. The folder is not synced |
+| A member joins | Before it acknowledges the leader, `Learner.syncWithLeader` syncs the snapshot or the committed changes that it was sent. Ours first empties its folder, so it gets a snapshot |
+| A member takes its first snapshot, or a periodic one | Nothing is synced. With a log and no readable snapshot, `FileTxnSnapLog.restore` refuses to start, and `ZooKeeperDaemon` then empties the folder |
+| A member has an empty or old disk at a cold start | It votes all the same, so ZooKeeper can forget what it acknowledged. It [may also use an epoch twice](hdfs-bugs-left-open.md#from-reading-and-not-reproduced) |
+
+So nothing that we acknowledge may rest on it.
+
+| Its record | If that is lost or stale |
+|---|---|
+| The leading NameNode, and the last one, which `ActiveStandbyElector` asks to step down | Two may claim the lead. The journals' epochs decide whose changes and answers count |
+| The leading master, with its workers and applications | Queries wait or fail |
+| The active gateway | Two may work. A load is decided by its rename, and a night by its `EpochFence`. A gateway's epoch is at least the clock's time, so it grows although the record is lost |
 
 ## What this rests on
 
@@ -54,3 +78,19 @@ ZooKeeper holds none of these. It only elects a NameNode and a master, and a wro
   So if a cold start loses the end of the log, the blocks that it named are deleted.
 - A journal starts a new segment every minute, and keeps up to 10,000. Keeping fewer would shorten an empty journal's return, but a NameNode with an old image needs them all, so we left that.
 - A journal that runs but stays behind asks for a new segment each time that its supervisor looks. That costs segments, and loses nothing.
+
+## The testers' leads
+
+| Lead | Outcome |
+|---|---|
+| A flush may count a queued change as synced | [A bug, fixed](bug-edit-acknowledged-unjournalled.md) |
+| An empty journal may need over 240 s for 10,000 segments | Not timed. The syncer fetches them one by one. The journal votes meanwhile, and the cluster is not called whole, so it costs only time |
+| A journal that stays behind rolls the log at every look | True by reading, and harmless; see above |
+| HDFS may leave safe mode over blocks from the future | True by reading; see above. Only an accepted loss leads there, and [their numbers are not used again](bug-given-up-coordinator-returns.md) |
+| A leader's image that is damaged strands an empty NameNode | Not run. By reading, it [stays unnoticed](bug-full-disk-leaves-namenode-without-images.md) until a restart or a checkpoint |
+| A pin is shared across a restore | [A bug, fixed](bug-restored-file-not-verified.md) |
+| Two nights share a pin | [A bug, fixed](bug-two-nights-share-a-pin.md) |
+| A local copy of a migrated store is read whole at each scan | [A bug, fixed](bug-migration-trusts-one-copy.md) |
+| A lost newest manifest goes unnoticed | [A bug, fixed](bug-lost-manifest.md) |
+| Racing or killed migrations, failing disks, and leases | `SavedStoresTest` and `FailingDiskTest` try them at every step, and `LeasesTest` a lapse |
+| Iceberg and Parquet were not read against their sources | Still so |

@@ -161,11 +161,11 @@ final class ClusterCommand {
                     new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config)).acceptLoss();
             if (lost.isEmpty()) {
                 throw ClusterUsageException.of(
-                        "no majority of the coordinators is waiting for a missing one, and nothing was changed; see `hypercube cluster status`");
+                        "no majority of the coordinators has its data and waits for one that none of them reaches, and nothing was changed; see `hypercube cluster status`");
             }
             console.receipt(
                     Map.of("lost", lost),
-                    "The cluster is starting without %s, which may return only with an empty disk."
+                    "The cluster is starting without %s, which will set its log aside if it returns."
                             .formatted(String.join(" and ", lost)));
         }
     }

@@ -3,6 +3,7 @@ package hypercube.cluster.daemon;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.JournalNews;
 import hypercube.cluster.report.LogSegment;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.QuorumMember;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,7 +37,10 @@ public final class JournalDaemon implements Daemon {
     private final JournalDirectory disk;
     private final MissingJournals missing;
     private final JournalContinuity continuity = new JournalContinuity();
+    private final AcceptedLosses losses;
+    private volatile Optional<List<String>> heard = Optional.empty();
     private volatile boolean founding;
+    private Process process;
     private JournalRepair repair;
     private List<ReplicaPosition> othersLastTime = List.of();
 
@@ -47,6 +52,7 @@ public final class JournalDaemon implements Daemon {
         this.missing = new MissingJournals(context.spec().with(DaemonRole.JOURNAL).stream()
                 .map(Machine::name)
                 .toList());
+        this.losses = AcceptedLosses.of(context, DaemonRole.JOURNAL);
         this.disk = JournalDirectory.of(context);
     }
 
@@ -61,10 +67,13 @@ public final class JournalDaemon implements Daemon {
         boolean throughLeader = false;
         if (!founding) {
             var others = quorum.others();
-            throughLeader = log.finishSegment();
+            Map<Machine, JournalNews> news = exchangeNews(others);
+            // Any majority has a coordinator that knows whether this one was given up.
+            throughLeader = news.size() >= context.others(DaemonRole.JOURNAL).size() / 2 && log.finishSegment();
             if (!throughLeader) {
-                requireEveryLoad(others);
+                List<String> givenUp = requireEveryLoad(others, news);
                 quorum.admitWithoutLeader(replica(), others);
+                losses.giveUp(givenUp);
             } else if (replica().isEmpty()) {
                 disk.adopt(replicas(others).stream()
                         .findAny()
@@ -79,15 +88,43 @@ public final class JournalDaemon implements Daemon {
         return new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
     }
 
-    private void requireEveryLoad(List<QuorumMember> others) throws NotReadyException, IOException {
+    @Override
+    public void started(Process started) {
+        process = started;
+    }
+
+    private Map<Machine, JournalNews> exchangeNews(List<QuorumMember> others) throws IOException {
+        List<String> names = others.stream().map(QuorumMember::machine).toList();
+        heard = Optional.of(names);
+        Map<Machine, JournalNews> news = statusClient.journalNews(
+                names.stream().map(context.spec()::machine).toList());
+        losses.learn(AcceptedLosses.in(news.values()), process);
+        return news;
+    }
+
+    /** Empty until it has looked for the others. Any thread may ask. */
+    public Optional<JournalNews> news() throws IOException {
+        List<JournalNews.Loss> known = losses.known();
+        return heard.map(names -> new JournalNews(names, known));
+    }
+
+    /** Returns the coordinators that a start would give up. */
+    private List<String> requireEveryLoad(List<QuorumMember> others, Map<Machine, JournalNews> news)
+            throws NotReadyException, IOException {
         if (replica().isEmpty()) {
+            missing.endWait();
             throw NotReadyException.emptyDisk();
         }
-        List<Machine> present = Stream.concat(
-                        Stream.of(context.machine()),
-                        others.stream().map(other -> context.spec().machine(other.machine())))
+        List<Machine> present = Stream.concat(Stream.of(context.machine()), news.keySet().stream())
                 .toList();
-        missing.requireNoneNeeded(names(present), names(statusClient.continuousJournals(present)));
+        Set<String> empty = others.stream()
+                .filter(other -> other.replica().isEmpty())
+                .map(QuorumMember::machine)
+                .collect(Collectors.toSet());
+        Set<String> heardByOthers =
+                news.values().stream().flatMap(one -> one.heard().stream()).collect(Collectors.toSet());
+        return missing.requireNoneNeeded(
+                names(present), names(statusClient.continuousJournals(present)), empty, heardByOthers);
     }
 
     private static Set<String> names(List<Machine> machines) {
@@ -123,6 +160,10 @@ public final class JournalDaemon implements Daemon {
         continuity.running(own.get());
         var earlier = othersLastTime;
         var others = quorum.others();
+        exchangeNews(others);
+        if (!process.isAlive()) {
+            throw new IOException("it has stopped");
+        }
         othersLastTime = replicas(others);
         // The syncer copies only from running journals, and after a cold start a waiting one may have the only copy.
         if (!repair.damaged().isEmpty()

@@ -20,22 +20,37 @@ final class MissingJournals {
     }
 
     /**
+     * Returns the coordinators without which the journal starts only because the operator has given them up.
+     *
      * @param present the coordinators that have shown their disks, this one included
      * @param continuous those that are known to have forgotten nothing
+     * @param empty those whose disks are empty
+     * @param heardByOthers those that another of the present coordinators reaches
      */
-    synchronized void requireNoneNeeded(Set<String> present, Set<String> continuous) throws NotReadyException {
+    synchronized List<String> requireNoneNeeded(
+            Set<String> present, Set<String> continuous, Set<String> empty, Set<String> heardByOthers)
+            throws NotReadyException {
         List<String> missing =
                 coordinators.stream().filter(name -> !present.contains(name)).toList();
-        givenUp = givenUp.stream().filter(missing::contains).toList();
+        List<String> cutOff = missing.stream().filter(heardByOthers::contains).toList();
+        givenUp = givenUp.stream()
+                .filter(name -> missing.contains(name) && !cutOff.contains(name))
+                .toList();
         boolean haveEverything = present.stream().filter(continuous::contains).count() > coordinators.size() / 2;
         boolean mayStart = haveEverything || givenUp.containsAll(missing);
-        boolean isMajority = present.size() > coordinators.size() / 2;
-        awaited = !haveEverything && isMajority ? missing : List.of();
-        NotReadyException.unless(isMajority, "it cannot start without the missing coordinators " + missing);
+        boolean isMajority =
+                present.stream().filter(name -> !empty.contains(name)).count() > coordinators.size() / 2;
+        awaited = !haveEverything && isMajority && cutOff.isEmpty() ? missing : List.of();
+        NotReadyException.unless(
+                isMajority || missing.isEmpty(), "it cannot start without the missing coordinators " + missing);
+        NotReadyException.unless(
+                mayStart || cutOff.isEmpty(),
+                "it cannot reach the coordinators " + cutOff + ", although others can. Mend the link");
         NotReadyException.unless(
                 mayStart,
                 "the missing coordinators " + missing + " may have the only record of the last loads. Start them,"
                         + " or if their disks are lost for good, run `hypercube cluster accept-loss`");
+        return haveEverything ? List.of() : missing;
     }
 
     /** Gives up the coordinators that are awaited at this moment, and returns them. */

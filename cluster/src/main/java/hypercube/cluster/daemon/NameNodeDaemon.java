@@ -5,6 +5,7 @@ import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HeardDataNodes;
+import hypercube.cluster.report.JournalNews;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.ClusterFileWatcher;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
@@ -37,6 +39,7 @@ public final class NameNodeDaemon implements Daemon {
     private final NameNodeImages images;
     private final MissingCopies missing;
     private final DrainedDataNodes drained;
+    private final AcceptedLosses losses;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
     private Process process;
@@ -48,6 +51,7 @@ public final class NameNodeDaemon implements Daemon {
         this.folder = context.folders().of(DaemonRole.NAMENODE);
         this.images = new NameNodeImages(folder.resolve("current"));
         this.missing = new MissingCopies(context.spec().patience());
+        this.losses = AcceptedLosses.of(context, DaemonRole.NAMENODE);
         this.drained = new DrainedDataNodes(context, this::servesBlocks);
     }
 
@@ -68,7 +72,11 @@ public final class NameNodeDaemon implements Daemon {
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
         drained.reset();
         int journals = context.spec().with(DaemonRole.JOURNAL).size();
-        long answering = statusClient.count(DaemonRole.JOURNAL, DaemonHealth::answers);
+        Map<Machine, DaemonHealth> coordinators = statusClient.health(DaemonRole.JOURNAL);
+        long answering =
+                coordinators.values().stream().filter(DaemonHealth::answers).count();
+        Map<Machine, JournalNews> news = statusClient.journalNews(List.copyOf(coordinators.keySet()));
+        losses.learn(AcceptedLosses.in(news.values()), process);
         if (founding) {
             NotReadyException.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
@@ -82,7 +90,8 @@ public final class NameNodeDaemon implements Daemon {
                     "its disk is empty, and copying the leader's image has failed; see its log");
             throw NotReadyException.emptyDisk();
         }
-        NotReadyException.unless(answering > journals / 2, "it needs a majority of the journals");
+        NotReadyException.unless(
+                Math.min(answering, news.size()) > journals / 2, "it needs a majority of the journals");
         NotReadyException.unless(images.setTornAside(), "it has no intact image, and will take the leader's");
         return start();
     }
@@ -119,6 +128,7 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public DaemonHealth examine() throws IOException {
+        losses.learn(AcceptedLosses.of(context, DaemonRole.JOURNAL).known(), process);
         images.flush();
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
         var folderState = NameFolderState.of(
@@ -131,8 +141,11 @@ public final class NameNodeDaemon implements Daemon {
         }
         var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
         List<Machine> draining = drained.tell(latest.get().draining());
-        var files = jmx.read("NameNode", "FSNamesystemState");
         boolean leads = state.equals("active");
+        // A damaged copy leaves this count only when it enters the next.
+        long doubted =
+                leads ? jmx.read("NameNode", "DoubtedReplicas").path("Count").asLong() : 0;
+        var files = jmx.read("NameNode", "FSNamesystemState");
         DaemonHealth health;
         if (!leads && !state.equals("standby")) {
             health = DaemonHealth.of(DaemonHealth.State.JOINING, state);
@@ -146,7 +159,7 @@ public final class NameNodeDaemon implements Daemon {
         } else {
             long counted = files.path("LowRedundancyBlocks").asLong()
                     + files.path("PendingReconstructionBlocks").asLong();
-            long lacking = missing.steady(counted, System.nanoTime());
+            long lacking = missing.steady(doubted + counted, System.nanoTime());
             int silent = missing.silentDataNodes(
                     files.path("NumStaleDataNodes").asInt(),
                     files.path("NumDeadDataNodes").asInt(),

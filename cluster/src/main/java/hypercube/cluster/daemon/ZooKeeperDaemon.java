@@ -7,14 +7,17 @@ import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.config.ZooKeeperSettings;
 import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.JournalNews;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -28,7 +31,10 @@ public final class ZooKeeperDaemon implements Daemon {
     private final Path folder;
     private final JournalDirectory journal;
     private final SocketFactory sockets;
+    private final NodeStatusClient statusClient;
+    private final AcceptedLosses losses;
     private volatile boolean founding;
+    private Process process;
     /** The last start has not got as far as answering. */
     private boolean unproven;
 
@@ -45,6 +51,8 @@ public final class ZooKeeperDaemon implements Daemon {
                 .tls()
                 .<SocketFactory>map(SSLContext::getSocketFactory)
                 .orElseGet(SocketFactory::getDefault);
+        this.statusClient = statusClient;
+        this.losses = AcceptedLosses.of(context, DaemonRole.ZOOKEEPER);
     }
 
     @Override
@@ -63,6 +71,11 @@ public final class ZooKeeperDaemon implements Daemon {
         if (founding || others.stream().anyMatch(member -> member.health().leader())) {
             FileUtils.deleteDirectory(folder.toFile());
         } else {
+            Map<Machine, JournalNews> news = statusClient.journalNews(others.stream()
+                    .map(other -> context.spec().machine(other.machine()))
+                    .toList());
+            losses.learn(AcceptedLosses.in(news.values()), process);
+            NotReadyException.unless(news.size() == others.size(), "it is asking the others whether it was given up");
             quorum.admitWithoutLeader(replica(), others);
         }
         unproven = true;
@@ -78,7 +91,13 @@ public final class ZooKeeperDaemon implements Daemon {
     }
 
     @Override
+    public void started(Process started) {
+        process = started;
+    }
+
+    @Override
     public DaemonHealth examine() throws IOException {
+        losses.learn(AcceptedLosses.of(context, DaemonRole.JOURNAL).known(), process);
         int timeoutMillis = (int) context.spec().patience().dividedBy(2).toMillis();
         try (var socket = sockets.createSocket()) {
             socket.connect(

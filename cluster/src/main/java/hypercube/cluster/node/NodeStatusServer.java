@@ -95,6 +95,7 @@ final class NodeStatusServer {
             } else if (supervisor.daemon() instanceof JournalDaemon journal) {
                 answer("GET", "segments", journal::segments);
                 answer("GET", "continuous", journal::isContinuous);
+                answer("GET", "news", () -> journal.news().orElse(null));
                 answer("POST", "accept-loss", journal::acceptLoss);
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));

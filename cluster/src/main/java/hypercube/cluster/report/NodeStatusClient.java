@@ -4,6 +4,7 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -62,6 +63,12 @@ public final class NodeStatusClient {
         return answers.keySet().stream().filter(answers::get).toList();
     }
 
+    /** A supervisor of an earlier build does not know the question, and has no news. */
+    public Map<Machine, JournalNews> journalNews(List<Machine> coordinators) {
+        Optional<JournalNews> none = Optional.of(new JournalNews(List.of(), List.of()));
+        return ask(coordinators, "GET", "news", JournalNews.class, none);
+    }
+
     /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
     public List<String> acceptLoss() {
         return ask(spec.with(DaemonRole.JOURNAL), "POST", "accept-loss", String[].class).values().stream()
@@ -103,19 +110,26 @@ public final class NodeStatusClient {
     }
 
     private <T> Map<Machine, T> ask(List<Machine> machines, String method, String question, Class<T> type) {
+        return ask(machines, method, question, type, Optional.empty());
+    }
+
+    private <T> Map<Machine, T> ask(
+            List<Machine> machines, String method, String question, Class<T> type, Optional<T> ifUnknown) {
         var asked = new LinkedHashMap<Machine, CompletableFuture<Optional<T>>>();
         for (var machine : machines) {
             var url = spec.endpoint(machine, Port.NODE) + "/" + question;
-            asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type), askers));
+            asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type, ifUnknown), askers));
         }
         var answers = new LinkedHashMap<Machine, T>();
         asked.forEach((machine, answer) -> answer.join().ifPresent(value -> answers.put(machine, value)));
         return answers;
     }
 
-    private <T> Optional<T> ask(String method, String url, Class<T> type) {
+    private <T> Optional<T> ask(String method, String url, Class<T> type, Optional<T> ifUnknown) {
         try {
             return Optional.ofNullable(HttpRequests.JSON.readValue(http.send(method, url), type));
+        } catch (FileNotFoundException unknownQuestion) {
+            return ifUnknown;
         } catch (IOException silent) {
             return Optional.empty();
         }

@@ -13,10 +13,12 @@ class MissingJournalsTest {
     private static final Set<String> WITHOUT_C = Set.of("a", "b");
 
     private final MissingJournals missing = new MissingJournals(List.of("a", "b", "c"));
+    private Set<String> empty = Set.of();
+    private Set<String> heardByOthers = Set.of();
 
     private boolean starts(Set<String> present, String... continuous) {
         try {
-            missing.requireNoneNeeded(present, Set.of(continuous));
+            missing.requireNoneNeeded(present, Set.of(continuous), empty, heardByOthers);
             return true;
         } catch (NotReadyException waiting) {
             return false;
@@ -48,6 +50,23 @@ class MissingJournalsTest {
         missing.acceptLoss();
         assertFalse(starts(Set.of("a", "c")));
         assertFalse(starts(WITHOUT_C));
+    }
+
+    @Test
+    void aCoordinatorThatAnotherReachesCannotBeGivenUp() {
+        heardByOthers = Set.of("a", "c");
+        assertFalse(starts(WITHOUT_C, "b"));
+        assertEquals(List.of(), missing.acceptLoss());
+        assertFalse(starts(WITHOUT_C, "b"));
+        assertTrue(starts(WITHOUT_C, "a", "b"));
+    }
+
+    @Test
+    void noLossIsAcceptedIfTooFewOfTheOthersHaveData() {
+        empty = Set.of("b");
+        assertFalse(starts(WITHOUT_C));
+        assertEquals(List.of(), missing.acceptLoss());
+        assertTrue(starts(ALL));
     }
 
     @Test

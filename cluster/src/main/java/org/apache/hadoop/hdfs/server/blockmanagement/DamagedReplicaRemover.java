@@ -1,5 +1,6 @@
 package org.apache.hadoop.hdfs.server.blockmanagement;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,12 +10,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.management.ObjectName;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage.State;
+import org.apache.hadoop.metrics2.util.MBeans;
 import org.apache.hadoop.util.Daemon;
 import org.apache.hadoop.util.ServicePlugin;
 import org.slf4j.Logger;
@@ -39,6 +42,8 @@ public final class DamagedReplicaRemover implements ServicePlugin {
     private FSNamesystem files;
     private BlockManager blocks;
     private ReplicaVerifier verifier;
+    private DoubtedReplicas doubted;
+    private ObjectName bean;
 
     /** A damaged copy that is in the way, and the copies that count as good. */
     private record Removal(DatanodeDescriptor damaged, List<DatanodeStorageInfo> good, ExtendedBlock block) {
@@ -54,7 +59,20 @@ public final class DamagedReplicaRemover implements ServicePlugin {
         files = namenode.getNamesystem();
         blocks = files.getBlockManager();
         verifier = new ReplicaVerifier(namenode);
+        doubted = new DoubtedReplicas(files, verifier);
+        bean = MBeans.register("NameNode", "DoubtedReplicas", doubted);
+        timer.scheduleWithFixedDelay(this::settleDoubts, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
         timer.scheduleWithFixedDelay(this::look, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void settleDoubts() {
+        try {
+            if (blocks.isPopulatingReplQueues() && !files.isInSafeMode()) {
+                doubted.settle();
+            }
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("Could not check the copies that were reported earlier, and will try again", failure);
+        }
     }
 
     private void look() {
@@ -145,6 +163,7 @@ public final class DamagedReplicaRemover implements ServicePlugin {
     @Override
     public void stop() {
         timer.shutdown();
+        MBeans.unregister(bean);
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.qjournal.client.JournalEpochs;
 import org.apache.hadoop.hdfs.qjournal.client.LeaderTerm;
 import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
+import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAContext;
 import org.apache.hadoop.ipc.Server;
 import org.apache.hadoop.ipc.StandbyException;
@@ -28,6 +29,8 @@ import org.apache.hadoop.util.StringUtils;
  */
 @Metrics(name = "NameNode", context = "dfs")
 public final class ConfirmingNameNode extends NameNode {
+    private static final long BLOCK_NUMBERS_PER_MILLI = 1000;
+
     /** It has no initial value, since the constructor of NameNode sets it. */
     private ConfirmingContext context;
 
@@ -86,9 +89,23 @@ public final class ConfirmingNameNode extends NameNode {
                         .orElseThrow();
                 var journals = FSNamesystem.getSharedEditsDirs(getConf()).get(0);
                 term = JournalEpochs.termOf(writer, journals, getConf());
+                skipBlockNumbers();
             } catch (IOException | RuntimeException failure) {
                 doImmediateShutdown(failure);
             }
+        }
+
+        /**
+         * After an accepted loss the log has forgotten some blocks, which a DataNode that is away may still have. A new block
+         * with the same number would be taken for the same. So each leader goes on from a number that the clock gives.
+         */
+        private void skipBlockNumbers() {
+            BlockIdManager numbers = namesystem.getBlockManager().getBlockIdManager();
+            long last = Math.max(
+                    numbers.getLastAllocatedContiguousBlockId(), System.currentTimeMillis() * BLOCK_NUMBERS_PER_MILLI);
+            numbers.setLastAllocatedContiguousBlockId(last);
+            namesystem.getEditLog().logAllocateBlockId(last);
+            namesystem.getEditLog().logSync();
         }
 
         @Override

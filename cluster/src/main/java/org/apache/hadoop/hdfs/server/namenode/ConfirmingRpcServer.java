@@ -22,7 +22,7 @@ import org.apache.hadoop.hdfs.server.protocol.VolumeFailureSummary;
  *
  * <p>Each reply is made first and confirmed afterwards, so it was made while there was no successor.
  */
-final class ConfirmingRpcServer extends NameNodeRpcServer {
+final class ConfirmingRpcServer extends DamageRecordingRpcServer {
     private final ConfirmingNameNode.ConfirmingContext context;
 
     ConfirmingRpcServer(Configuration settings, NameNode namenode, ConfirmingNameNode.ConfirmingContext context)

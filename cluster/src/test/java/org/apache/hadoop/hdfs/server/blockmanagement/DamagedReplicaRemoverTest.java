@@ -5,26 +5,32 @@ import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.InProcessHdfs;
+import org.apache.hadoop.hdfs.client.BlockReportOptions;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset;
+import org.apache.hadoop.hdfs.server.namenode.DamageRecordingRpcServer;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNodeRpcServer;
+import org.apache.hadoop.metrics2.annotation.Metrics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -170,7 +176,6 @@ class DamagedReplicaRemoverTest {
     }
 
     @Test
-    @KnownIssue(name = "whole-with-a-bad-copy", failsWith = "the damaged copy does not count")
     void aRestartedNameNodeRemembersDamage() throws Exception {
         try (var client = client()) {
             ExtendedBlock block = writeThreeCopies(client);
@@ -185,8 +190,30 @@ class DamagedReplicaRemoverTest {
         scansCopies = false;
         start();
         try (var client = client()) {
-            assertEquals(2, goodCopies(client), "the damaged copy does not count");
+            // This is when, and in which order, the supervisor finds the cluster whole.
+            await("three copies beyond doubt", PATIENCE, () -> doubtedCopies() == 0 && goodCopies(client) == 3);
+            String name = client.getLocatedBlocks("/file", 0).get(0).getBlock().getBlockName();
+            assertArrayEquals(bytes, Files.readAllBytes(copy(0, name)), "the damaged copy does not count");
         }
+    }
+
+    @Test
+    void aCopyThatHasLostItsChecksumsIsReplacedThoughNobodyReadsIt() throws Exception {
+        stop();
+        scansCopies = false;
+        start();
+        try (var client = client()) {
+            ExtendedBlock block = writeThreeCopies(client);
+            Path checksums = copy(0, block.getBlockName() + "_" + block.getGenerationStamp() + ".meta");
+            Files.delete(checksums);
+            datanodes.get(0).triggerBlockReport(new BlockReportOptions.Factory().build());
+            await("a new copy", PATIENCE, () -> Files.exists(checksums) && goodCopies(client) == 3);
+        }
+    }
+
+    private static int doubtedCopies() throws JMException {
+        var bean = new ObjectName("Hadoop:service=NameNode,name=DoubtedReplicas");
+        return (int) ManagementFactory.getPlatformMBeanServer().getAttribute(bean, "Count");
     }
 
     private ExtendedBlock writeThreeCopies(DFSClient client) throws Exception {
@@ -243,8 +270,20 @@ class DamagedReplicaRemoverTest {
         return settings;
     }
 
+    @Metrics(name = "NameNode", context = "dfs")
+    private static final class RecordingNameNode extends NameNode {
+        RecordingNameNode(Configuration settings) throws IOException {
+            super(settings);
+        }
+
+        @Override
+        protected NameNodeRpcServer createRpcServer(Configuration settings) throws IOException {
+            return new DamageRecordingRpcServer(settings, this);
+        }
+    }
+
     private void startServers() throws IOException {
-        namenode = new NameNode(settings());
+        namenode = new RecordingNameNode(settings());
         for (int i = 0; i < 3; i++) {
             startDataNode(i);
         }

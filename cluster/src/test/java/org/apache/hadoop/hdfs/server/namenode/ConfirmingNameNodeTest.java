@@ -31,6 +31,21 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class ConfirmingNameNodeTest extends NameNodePair {
     @Test
+    void aLeaderGivesNoBlockANumberThatALostPartOfTheLogMayHaveUsed() throws IOException {
+        long lastOfTheLostPart = lastBlockNumber(first) + 100;
+        first.transitionToStandby();
+        second.transitionToActive();
+        assertTrue(lastBlockNumber(second) > lastOfTheLostPart);
+        second.transitionToStandby();
+        first.transitionToActive();
+        assertTrue(lastBlockNumber(first) > lastBlockNumber(second));
+    }
+
+    private static long lastBlockNumber(NameNode namenode) {
+        return namenode.getNamesystem().getBlockManager().getBlockIdManager().getLastAllocatedContiguousBlockId();
+    }
+
+    @Test
     void aDeposedNameNodeListsNothingAndExits() throws Exception {
         deposeTheFirstAndMake("/old/new");
         assertEquals(1, client.listPaths("/old", HdfsFileStatus.EMPTY_NAME).getPartialListing().length);

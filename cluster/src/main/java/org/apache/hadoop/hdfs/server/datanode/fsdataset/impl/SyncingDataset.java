@@ -5,13 +5,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.protocol.BlockListAsLongs;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.DataStorage;
 import org.apache.hadoop.hdfs.server.datanode.Replica;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage;
 
 /**
  * A DataNode's storage that also syncs a copy which a recovery finishes.
@@ -31,6 +34,8 @@ public final class SyncingDataset extends FsDatasetImpl {
             return new SyncingDataset(datanode, storage, settings);
         }
     }
+
+    private final LostFileDetector lostFiles = new LostFileDetector(this);
 
     private SyncingDataset(DataNode datanode, DataStorage storage, Configuration settings) throws IOException {
         super(datanode, storage, settings);
@@ -62,6 +67,19 @@ public final class SyncingDataset extends FsDatasetImpl {
         super.invalidate(
                 pool,
                 Arrays.stream(named).map(block -> orOlderCopy(pool, block)).toArray(Block[]::new));
+    }
+
+    /** The list comes from memory, so each is followed by a look at the disk. */
+    @Override
+    public Map<DatanodeStorage, BlockListAsLongs> getBlockReports(String pool) {
+        lostFiles.lookSoon(pool);
+        return super.getBlockReports(pool);
+    }
+
+    @Override
+    public void shutdown() {
+        lostFiles.close();
+        super.shutdown();
     }
 
     private Block orOlderCopy(String pool, Block named) {

@@ -1,0 +1,64 @@
+package org.apache.hadoop.hdfs.server.datanode.fsdataset.impl;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.server.common.AutoCloseDataSetLock;
+import org.apache.hadoop.hdfs.server.common.DataNodeLockManager.LockLevel;
+import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.ReplicaState;
+import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
+import org.apache.hadoop.util.Daemon;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the finished copies that have lost their data or their {@code .meta} file, and does what a read of one would: the
+ * NameNodes hear that it is gone, and nothing is deleted. It has its own thread, so that a slow disk delays no heartbeat.
+ */
+final class LostFileDetector implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LostFileDetector.class);
+
+    private final FsDatasetImpl storage;
+    private final ExecutorService thread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Daemon::new,
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    LostFileDetector(FsDatasetImpl storage) {
+        this.storage = storage;
+    }
+
+    void lookSoon(String pool) {
+        thread.execute(() -> storage.getFinalizedBlocks(pool).stream()
+                .filter(LostFileDetector::lacksAFile)
+                .forEach(copy -> forgetIfStillLacking(pool, copy.getBlockId())));
+    }
+
+    /** An append or a recovery renames the files, but never while this lock is held. */
+    private void forgetIfStillLacking(String pool, long blockId) {
+        AutoCloseDataSetLock lock = storage.acquireDatasetLockManager().writeLock(LockLevel.BLOCK_POOl, pool);
+        try (lock) {
+            ReplicaInfo copy = storage.volumeMap.get(pool, blockId);
+            if (copy != null && copy.getState() == ReplicaState.FINALIZED && lacksAFile(copy)) {
+                LOG.warn("The copy {} has lost one of its two files", copy.getBlockURI());
+                storage.invalidateMissingBlock(pool, copy);
+            }
+        }
+    }
+
+    private static boolean lacksAFile(ReplicaInfo copy) {
+        return Files.notExists(Path.of(copy.getMetadataURI())) || Files.notExists(Path.of(copy.getBlockURI()));
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+}
