@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -21,6 +23,9 @@ final class DoubtedReplicas implements DoubtedReplicasMXBean {
     /** By then a DataNode that is heard has carried out the order to delete its copy. */
     private static final Duration KEPT_WITHOUT_A_COPY = Duration.ofDays(1);
 
+    /** Any count above zero keeps the cluster from being called whole. */
+    private static final int UNKNOWN_COUNT = 1;
+
     private final FSNamesystem files;
     private final BlockManager blocks;
     private final DamageReports reports;
@@ -33,9 +38,23 @@ final class DoubtedReplicas implements DoubtedReplicasMXBean {
         this.verifier = verifier;
     }
 
+    /** A takeover may hold the lock for minutes, and a NameNode that is silent for so long is killed. */
     @Override
     public int getCount() {
-        return select(this::ifCountedAsGood).size();
+        Lock lock = files.getFsLockForTests().readLock();
+        try {
+            if (!lock.tryLock(1, TimeUnit.SECONDS)) {
+                return UNKNOWN_COUNT;
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            return UNKNOWN_COUNT;
+        }
+        try {
+            return select(this::ifCountedAsGood).size();
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Reads each, and drops its report or marks it as damaged. Only a leader may, and not under its lock. */
