@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -308,6 +311,9 @@ class FirstEstimateTest {
             strings = {
                 "sequence(1L, if(a.id = 0, 3000000000L, 3L))",
                 "sequence(DATE '2020-01-01', date_add(DATE '2020-01-01', if(a.id = 0, 2147460000, 2)))",
+                "transform(sequence(1L, if(a.id = 0, 3000000000L, 3L)), n -> n + a.id)",
+                "filter(reverse(sequence(1L, if(a.id = 0, 3000000000L, 3L))), n -> n > 1)",
+                "concat(sequence(1, if(a.id = 0, 2147483647, 3)), array(k.kind))",
                 "array_repeat(a.id, if(a.id = 0, 2147483647, 3))"
             })
     void anArrayIsNotMadeToLearnItsLength(String array) {
@@ -315,6 +321,18 @@ class FirstEstimateTest {
             SELECT count(*) FROM (SELECT a.id, explode(%s) FROM t a JOIN kinds k ON k.kind = a.id WHERE a.id < 200) e
             JOIN t b ON b.src = e.id""".formatted(array);
         var run = FirstEstimate.of(spark, sql, () -> {});
+
+        run.assertKept();
+        assertTrue(run.rows() < QueryEstimate.capped(Double.POSITIVE_INFINITY), "There is no bound");
+    }
+
+    @Test
+    @KnownIssue(name = "unknown-input-has-no-bound", failsWith = "There is no bound")
+    void theRowsOfAFunctionOverPartitionsHaveABound() {
+        spark.range(100)
+                .mapPartitions((MapPartitionsFunction<Long, Long>) ids -> ids, Encoders.LONG())
+                .createOrReplaceTempView("made");
+        var run = FirstEstimate.of(spark, "SELECT count(*) FROM made JOIN t ON t.src = made.value", () -> {});
 
         run.assertKept();
         assertTrue(run.rows() < QueryEstimate.capped(Double.POSITIVE_INFINITY), "There is no bound");

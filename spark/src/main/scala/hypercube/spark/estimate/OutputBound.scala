@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.layout.Fanout.product
 import hypercube.core.layout.KeyDegrees
 import hypercube.spark.batch.{ReducedJoin, SurvivorScan}
+import hypercube.spark.limits.BoundedValue
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions._
@@ -19,6 +20,7 @@ import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.ArrayType
 
 /**
  * Bounds the rows that a plan gives, from how the rows of its scans are spread over keys. A key's degree is the most rows that
@@ -226,6 +228,7 @@ private final class OutputBound(
         .flatMap(counts.longest(plan, _))
         .map(_.toDouble)
         .orElse(inInputs)
+        .orElse(madeFrom(array).map(_.map(longest(plan, _)).sum))
         .getOrElse(Unbounded)
   }
 
@@ -330,8 +333,15 @@ private object OutputBound {
 
   private def isCollected(array: Expression): Boolean = array match {
     case AggregateExpression(_: CollectList | _: CollectSet, _, _, _, _) => true
-    case _: SortArray | _: ArraySort | _: ArrayDistinct | _: ArrayFilter | _: ArrayTransform | _: Slice =>
-      isCollected(array.children.head)
-    case _ => false
+    case _ => madeFrom(array).exists(parts => parts.size == 1 && isCollected(parts.head))
+  }
+
+  /** The arrays that together have at least as many elements as this one. */
+  private def madeFrom(array: Expression): Option[Seq[Expression]] = PartialFunction.condOpt(array) {
+    case _: SortArray | _: ArraySort | _: ArrayDistinct | _: ArrayFilter | _: ArrayTransform | _: Slice | _: Reverse |
+        _: ArrayRemove | _: ArrayExcept | _: ArrayIntersect | _: BoundedValue =>
+      array.children.take(1)
+    case cast: Cast if cast.child.dataType.isInstanceOf[ArrayType] => Seq(cast.child)
+    case _: Concat | _: ArrayUnion => array.children
   }
 }
