@@ -235,8 +235,11 @@ def test_an_rdds_random_split_reads_sorted_partitions(installed: Path, tmp_path:
         builder = pyspark.sql.SparkSession.builder.master("local[2]").config(map=settings)
         spark = hypercube.configure(builder).getOrCreate()
         joined = spark.sql("SELECT a.id FROM range(3000) a JOIN range(3000) b ON 2999 - a.id = b.id")
-        partitions = joined.rdd.map(lambda row: row[0]).randomSplit([1], 7)[0].glom().collect()
-        assert sum(map(len, partitions)) == 3000 and all(part == sorted(part) for part in partitions)
+        grouped, collected = (joined.selectExpr("hash(id)").distinct() for _ in range(2))
+        assert len(collected.collect()) == 3000
+        for frame in (joined, grouped, collected):
+            partitions = frame.rdd.map(lambda row: row[0]).randomSplit([1], 7)[0].glom().collect()
+            assert sum(map(len, partitions)) == 3000 and all(part == sorted(part) for part in partitions)
     """
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
 

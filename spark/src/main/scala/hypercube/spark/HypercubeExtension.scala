@@ -69,6 +69,9 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectColumnar(new ChargeBroadcasts(_))
     extensions.injectColumnar(session =>
       new ColumnarRule {
+        override def preColumnarTransitions: Rule[SparkPlan] =
+          new SortLastStageIfSplit(QueryOwner.mayBeReadAsRdd(session.asInstanceOf[SparkSession], _))
+
         override def postColumnarTransitions: Rule[SparkPlan] = new PlanVectorPipelines(
           isOurs(session),
           reason => QueryStatsRegistry.current(session).foreach(_.plannedOperator(reason))

@@ -151,7 +151,7 @@ private object PreparedJoins {
   }
 
   /** Only the plan of a Dataset's RDD ends in objects, and not in rows. */
-  private def givesObjects(plan: LogicalPlan): Boolean = plan match {
+  def givesObjects(plan: LogicalPlan): Boolean = plan match {
     case _: Project | _: Filter => givesObjects(plan.children.head)
     case _ => plan.isInstanceOf[ObjectProducer]
   }
@@ -169,7 +169,10 @@ private object PreparedJoins {
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin, hasFullReserve: Boolean): Prepared = {
     val conf = HypercubeSettings
       .tuning(session.sessionState.conf)
-      .copy(isInBatch = QueryReducer.isInBatch(session), hasFullReserve = hasFullReserve)
+      .copy(
+        isInBatch = QueryReducer.isInBatch(session),
+        hasFullReserve = hasFullReserve,
+        isReadAsRdd = QueryOwner.isReadAsRdd(session))
     val listener = QueryStatsRegistry.listener(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)

@@ -10,7 +10,7 @@ import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
+import org.apache.spark.sql.execution.{QueryExecution, SQLExecution, SparkPlan}
 
 /**
  * Owns what one statement has in common, whichever thread works for it: its prepared blocks, and its one estimate.
@@ -42,11 +42,27 @@ private final class QueryOwner private (optimised: LogicalPlan, pivoted: Option[
 private object QueryOwner {
   private val byQuery = mutable.WeakHashMap.empty[QueryExecution, QueryOwner]
 
+  /** PySpark gives this setting a default in every context that it starts. */
+  private val SetByPySpark: String = "spark.serializer.objectStreamReset"
+
   /** That of the SQL execution that this thread works for. */
-  def current(session: SparkSession): Option[QueryOwner] = for {
-    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
-    query <- Option(SQLExecution.getQueryExecution(id.toLong))
-  } yield of(query)
+  def current(session: SparkSession): Option[QueryOwner] = running(session).map(of)
+
+  /**
+   * Whether this thread makes a Dataset's RDD for a program. In Scala and Java that has a query of its own. PySpark takes
+   * the RDD of the DataFrame's plan, outside any query.
+   */
+  def isReadAsRdd(session: SparkSession): Boolean =
+    running(session).fold(isPython(session))(query =>
+      isOptimised(query) && PreparedJoins.givesObjects(query.optimizedPlan))
+
+  /** PySpark may also take the RDD of a plan that an action has run before. A command's plan has no columns. */
+  def mayBeReadAsRdd(session: SparkSession, plan: SparkPlan): Boolean = {
+    def isTheAnswer = running(session).filter(isOptimised).exists(_.optimizedPlan.outputSet == plan.outputSet)
+    plan.output.nonEmpty && (isReadAsRdd(session) || isTheAnswer && isPython(session))
+  }
+
+  private def isPython(session: SparkSession): Boolean = session.sparkContext.getConf.contains(SetByPySpark)
 
   /**
    * Returns when a watched query's estimate has been told. A [[QueryExec]] calls this before it runs its plan. A query that
@@ -58,6 +74,13 @@ private object QueryOwner {
     (execution, query) <- ledger.executions.flatMap(id => withAJoin(id).map(id -> _)).headOption
   } QueryScopes.of(session.sparkContext).inQuery(of(query).tellEstimate(session, stats, ledger.open(execution), _))
 
+  private def running(session: SparkSession): Option[QueryExecution] =
+    Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+      .flatMap(id => Option(SQLExecution.getQueryExecution(id.toLong)))
+
+  private def isOptimised(query: QueryExecution): Boolean =
+    query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION)
+
   private def of(query: QueryExecution): QueryOwner = {
     val (optimised, pivoted) = (query.optimizedPlan, PivotValues.unapply(query.analyzed))
     synchronized(byQuery.getOrElseUpdate(query, new QueryOwner(optimised, pivoted)))
@@ -65,7 +88,7 @@ private object QueryOwner {
 
   private def withAJoin(execution: Long): Option[QueryExecution] =
     Option(SQLExecution.getQueryExecution(execution)).filter { query =>
-      query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) &&
+      isOptimised(query) &&
       RecogniseMultiJoins.appliesTo(query.optimizedPlan) && ShuffleBound.hasJoin(query.optimizedPlan)
     }
 }

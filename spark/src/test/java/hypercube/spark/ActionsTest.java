@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import hypercube.spark.fixes.SparkFixesExtension;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -201,16 +201,49 @@ class ActionsTest {
         }
     }
 
-    @Test
-    @KnownIssue(name = "rdd-random-split-overlaps", failsWith = "in the order of their arrival")
-    void soDoesOneAboveAShuffleOfSparks() {
-        var grouped = spark.sql("SELECT DISTINCT hash(a.id) FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
-        var hashes = grouped.javaRDD().map(row -> row.getInt(0));
-        for (var partition : hashes.randomSplit(new double[] {1}, 7)[0].glom().collect()) {
-            assertTrue(
-                    partition.stream().sorted().toList().equals(partition),
-                    "Rows are drawn in the order of their arrival");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT hash(a.id) FROM %s",
+                "SELECT /*+ REPARTITION(3) */ hash(a.id) FROM %s",
+                "SELECT hash(a.id), rand() FROM %s GROUP BY 1",
+                "SELECT hash(a.id) FROM %1$s GROUP BY 1 UNION ALL SELECT hash(b.id, 1) FROM %1$s GROUP BY 1"
+            })
+    void soDoesOneAboveAShuffleOfSparks(String sql) {
+        for (boolean isAdaptive : List.of(true, false)) {
+            spark.conf().set("spark.sql.adaptive.enabled", isAdaptive);
+            for (var partition : partitionsOfASplit(sql, row -> row.getInt(0))) {
+                assertTrue(Ordering.natural().isOrdered(partition), "Rows are drawn in the order of their arrival");
+            }
         }
+    }
+
+    /** The last digits of such a sum depend on the order of its terms. */
+    @Test
+    void anRddsRandomSplitGoesByTheGroupsKeyAndNotByItsSum() {
+        var sql = "SELECT sum(-0.1D * b.id), a.id FROM %s GROUP BY a.id";
+        for (var partition : partitionsOfASplit(sql, row -> row.getLong(1))) {
+            assertTrue(Ordering.natural().isOrdered(partition));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 0, 3000", "LIMIT 1500, 0, 1500", "OFFSET 500, 500, 3000"})
+    void anRddsRandomSplitKeepsTheQuerysOrderAndBreaksItsTies(String cut, int from, int to) {
+        var sql = "SELECT id FROM (SELECT DISTINCT a.id FROM %s) ORDER BY id %% 3 DESC " + cut;
+        var found = partitionsOfASplit(sql, row -> row.getLong(0)).stream().flatMap(List::stream);
+        var expected = EXPECTED.stream().sorted(Comparator.comparing(id -> -(id % 3)));
+        assertTrue(expected.toList().subList(from, to).equals(found.toList()));
+    }
+
+    private <T> List<List<T>> partitionsOfASplit(
+            String sql, org.apache.spark.api.java.function.Function<Row, T> value) {
+        var rows = spark.sql(sql.formatted("range(3000) a JOIN range(3000) b ON a.id = b.id"));
+        return rows.javaRDD()
+                .map(value)
+                .randomSplit(new double[] {1}, 7)[0]
+                .glom()
+                .collect();
     }
 
     @Test

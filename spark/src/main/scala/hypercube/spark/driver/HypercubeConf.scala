@@ -17,7 +17,8 @@ final case class HypercubeConf(
     blockRows: Int,
     slices: Option[Int],
     isInBatch: Boolean = false,
-    hasFullReserve: Boolean = false) {
+    hasFullReserve: Boolean = false,
+    isReadAsRdd: Boolean = false) {
 
   /** So many rows are soon copied or laid out, so no plan goes out of its way to leave them where they lie. */
   def fewRows: Long = stayRows.fold(Long.MaxValue)(_.min(200000).max(100))

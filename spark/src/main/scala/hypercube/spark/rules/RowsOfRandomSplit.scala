@@ -4,7 +4,14 @@ import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.SparkJob
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, RowOrdering, SortOrder, UnsafeProjection}
+import org.apache.spark.sql.catalyst.expressions.{
+  Ascending,
+  Attribute,
+  Expression,
+  RowOrdering,
+  SortOrder,
+  UnsafeProjection
+}
 import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
 
 /**
@@ -16,13 +23,22 @@ private[spark] object RowsOfRandomSplit {
 
   def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) job.properties.setProperty(IsSplit, "true")
 
-  def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute]): RDD[InternalRow] = rows.mapPartitions { part =>
-    if (columns.isEmpty || TaskContext.get().getLocalProperty(IsSplit) == null) part else sorted(part, columns)
-  }
+  /** @param order goes before the columns, which only break its ties */
+  def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] =
+    rows.mapPartitions { part =>
+      if (columns.isEmpty || TaskContext.get().getLocalProperty(IsSplit) == null) part else sorted(part, columns, order)
+    }
 
-  private def sorted(rows: Iterator[InternalRow], columns: Seq[Attribute]): Iterator[InternalRow] = {
-    val keys = columns.filter(column => RowOrdering.isOrderable(column.dataType)) :+ RowBytes(columns)
-    val sort = SortExec(keys.map(SortOrder(_, Ascending)), global = false, LocalTableScanExec(columns, Nil, None))
+  /** Keys by which only the same values tie, whatever their types. */
+  def keysOf(columns: Seq[Attribute]): Seq[Expression] =
+    columns.filter(column => RowOrdering.isOrderable(column.dataType)) :+ RowBytes(columns)
+
+  private def sorted(
+      rows: Iterator[InternalRow],
+      columns: Seq[Attribute],
+      order: Seq[SortOrder]): Iterator[InternalRow] = {
+    val keys = order ++ keysOf(columns).map(SortOrder(_, Ascending))
+    val sort = SortExec(keys, global = false, LocalTableScanExec(columns, Nil, None))
     val asBytes = UnsafeProjection.create(columns, columns)
     sort.createSorter().sort(rows.map(asBytes(_)))
   }

@@ -56,8 +56,10 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
       case _: ShuffleExchangeExec | _: TakeOrderedAndProjectExec => true
       case cache: InMemoryTableScanExec => !Repeatability.isPlain(cache.relation)
     }
+}
 
-  private def withoutTies(order: Seq[SortOrder], rows: SparkPlan): Seq[SortOrder] = {
+private object SortBeforeRandomValues {
+  def withoutTies(order: Seq[SortOrder], rows: SparkPlan): Seq[SortOrder] = {
     val comparable = rows.output.filter(column => RowOrdering.isOrderable(column.dataType))
     val ambiguous = rows.output.filterNot(column => tiesOnlyWithItself(column.dataType))
     val keys = comparable ++ Option.when(ambiguous.nonEmpty)(RowBytes(ambiguous))
@@ -71,18 +73,15 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
   }
 
   /** Adaptive execution finds an operator's place in the logical plan by its tags. */
-  private def replacing(old: SparkPlan, changed: SparkPlan): SparkPlan = {
+  def replacing(old: SparkPlan, changed: SparkPlan): SparkPlan = {
     changed.copyTagsFrom(old)
     changed
   }
-}
-
-private object SortBeforeRandomValues {
 
   /** Whether the operator goes by the positions of rows that must not be sorted. */
   def cannotMend(operator: SparkPlan): Boolean = goesByPosition(operator) && operator.children.exists(hasHiddenOrder)
 
-  private def goesByPosition(operator: SparkPlan): Boolean = operator match {
+  def goesByPosition(operator: SparkPlan): Boolean = operator match {
     case _: SampleExec => true
     case window: WindowExecBase => !window.windowExpression.forall(Repeatability.ignoresOrder)
     case top: WindowGroupLimitExec => !Repeatability.ignoresOrder(top.rankLikeFunction)
@@ -102,7 +101,7 @@ private object SortBeforeRandomValues {
   /** Whether the rows may have an order that the plan does not tell, as when sorted partitions have been coalesced. */
   private def hasHiddenOrder(rows: SparkPlan): Boolean = !isOrdered(rows) && mayHaveBeenSorted(rows)
 
-  private def mayHaveBeenSorted(rows: SparkPlan): Boolean = rows match {
+  def mayHaveBeenSorted(rows: SparkPlan): Boolean = rows match {
     case _: SortExec | _: TakeOrderedAndProjectExec => true
     case _: Exchange => false
     case scan: RDDScanExec => PlanInternals.isUnordered(scan.rdd)
