@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{JoinEstimate, QueryEstimate, ScanEstimate}
+import hypercube.core.report.{JoinEstimate, QueryEstimate}
 import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{
@@ -63,15 +63,16 @@ private object ExplainCube extends SparkStrategy {
         QueryReducer.mayReduce(session, conf, optimised) && computesNothing
       val reduced = Option.when(mayReduce)(
         new QueryReducer(session, scope, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(opened))
-      ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.scans)
+      ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.report().estimate)
     }
   }
 
+  /** @param reduction has the scans that were reduced, and the blocks that run as probes and so are no longer in the plan */
   private def ofPlan(
       session: classic.SparkSession,
       conf: HypercubeConf,
       optimised: LogicalPlan,
-      scans: Seq[ScanEstimate]): QueryEstimate = {
+      reduction: QueryEstimate): QueryEstimate = {
     val lastRound = PreparedJoins.lastRound(optimised)
     def dryRun(block: MultiJoin) = QueryScopes.of(session.sparkContext).apart { scope =>
       val own = conf.copy(hasFullReserve = block.round < lastRound)
@@ -80,7 +81,7 @@ private object ExplainCube extends SparkStrategy {
         case _ => new MultiwayJoinExecution(session, scope, block, own, new JoinProgress(block.round)).dryRun()
       }
     }
-    val blocks = Seq.newBuilder[JoinEstimate]
+    val blocks = Seq.newBuilder[JoinEstimate] ++= reduction.blocks.asScala
     val fallbacks = Seq.newBuilder[String]
     val outcomes = mutable.Map.empty[AnyRef, Either[LogicalPlan, JoinEstimate]]
     def estimated(block: AnyRef, estimate: JoinEstimate): Unit = {
@@ -129,7 +130,7 @@ private object ExplainCube extends SparkStrategy {
     new QueryEstimate(
       blocks.result().asJava,
       fallbacks.result().distinct.asJava,
-      scans.asJava,
+      reduction.scans,
       bound.toJava,
       after.told)
   }

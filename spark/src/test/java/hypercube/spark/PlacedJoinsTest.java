@@ -115,6 +115,32 @@ class PlacedJoinsTest {
         assertTrue(outcome.report().estimate().text().contains("There is no grid"));
     }
 
+    /** `explain` reduces a query only in a session that has no batch of its own. */
+    @Test
+    void andInWhatExplainGives() {
+        var sql = "SELECT id, age FROM loans JOIN readers USING (reader)";
+        run(sql);
+        var analyst = ((org.apache.spark.sql.classic.SparkSession) spark).cloneSession();
+        var told = Outcome.of(analyst, sql).report().estimate();
+        assertTrue(told.text().contains("There is no grid"), told::text);
+
+        var explained = Hypercube.explain(analyst.sql(sql));
+        assertEquals(1, explained.blocks().size(), explained::text);
+        assertTrue(explained.text().contains("There is no grid"), explained::text);
+        assertEquals(told.rows(), explained.rows());
+    }
+
+    /** Survivors that are fetched from other executors arrive in any order. */
+    @Test
+    void anRddsRandomSplitReadsSortedPartitions() {
+        var sql = "SELECT hash(id, age) FROM loans JOIN readers USING (reader)";
+        assertEquals(0, movedRows(sql));
+        var hashes = spark.sql(sql).javaRDD().map(row -> row.getInt(0));
+        for (var partition : hashes.randomSplit(new double[] {1}, 7)[0].glom().collect()) {
+            assertTrue(partition.stream().sorted().toList().equals(partition));
+        }
+    }
+
     @Test
     void aRingStaysOneMultiwayJoin() {
         var outcome = run("""
