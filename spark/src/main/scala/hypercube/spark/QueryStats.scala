@@ -11,6 +11,7 @@ import scala.jdk.OptionConverters._
 import hypercube.core.report._
 import hypercube.spark.driver.{JoinProgress, LayoutBudget, QueryListener, ReductionProgress, RowLimit}
 import hypercube.spark.estimate.{FetchReason, OtherRows, QueryLedger, RowEstimate, ShuffleReads, StatementLedger}
+import hypercube.spark.scope.ScratchLease
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 
@@ -28,6 +29,7 @@ final class QueryStats private[spark] (
   private var fallbacks = Vector.empty[String]
   private val otherRows = new OtherRows
   private val chargedShuffles = mutable.Set.empty[Int]
+  private val storedShuffles: mutable.Set[Int] = mutable.Set.empty
   private var rowsAfterJoins = RowEstimate.Zero
   private var vectorOperators = 0
   private var rowOperators = Vector.empty[String]
@@ -40,6 +42,9 @@ final class QueryStats private[spark] (
   @volatile private var isReducing = !isAside
   private var furthest = 0.0
   private val waits = new AtomicInteger
+
+  /** The leases that closing lets go of. None if nobody will close this, or somebody has. */
+  private var holdings: Option[List[AutoCloseable]] = ledger.map(_ => Nil)
 
   def report(): QueryReport = {
     val (followed, laidOut, bytes) = synchronized((rounds, layoutRows, exchangeBytes.values.sum + sentBytes))
@@ -82,7 +87,11 @@ final class QueryStats private[spark] (
   }
 
   override def close(): Unit = {
-    synchronized(reducedPlans.clear())
+    synchronized {
+      reducedPlans.clear()
+      holdings.foreach(_.foreach(_.close()))
+      holdings = None
+    }
     onClose()
   }
 
@@ -90,6 +99,14 @@ final class QueryStats private[spark] (
     override private[spark] def limit: RowLimit = rowLimit
 
     override private[spark] def layouts: LayoutBudget = layoutBudget
+
+    override private[spark] def holdWhileWatched(lease: ScratchLease): Unit = {
+      val holding = lease.acquire()
+      QueryStats.this.synchronized {
+        holdings = holdings.map(holding :: _)
+        if (holdings.isEmpty) holding.close()
+      }
+    }
 
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
       reductions.foreach(_.handOver(round))
@@ -179,6 +196,10 @@ final class QueryStats private[spark] (
   /** A stage that is planned more than once is charged once. */
   private[spark] def aboutToRead(shuffle: Int, rows: Long): Unit =
     rowLimit.charge(if (synchronized(chargedShuffles.add(shuffle))) rows else 0)
+
+  /** Counts the second copy of a shuffle's input, once for all its readers. */
+  private[spark] def storedTwice(shuffle: Int, rows: Long): Unit =
+    if (synchronized(storedShuffles.add(shuffle))) otherRows.add(rows)
 
   private[spark] def exchanged(exchange: Int, rows: Long, networkBytes: Long): Unit = {
     if (!otherRows.grantExchange(exchange, rows, terms)) throw spentOnRecovery

@@ -17,7 +17,7 @@ import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QuerySt
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 import org.apache.spark.sql.execution.joins.BaseJoinExec
-import org.apache.spark.sql.hypercube.{PlanInternals, SparkSchedulerState}
+import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, PlanInternals, SparkSchedulerState}
 
 /**
  * Finds the [[QueryStats]] of the query that a thread works for. Spark hands local properties on to the threads that it
@@ -119,6 +119,7 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
         if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
         watch.aboutToRead(stage.plan.id, rows(stage))
         for (written <- stage.mapStats) watch.shuffleReads.written(written.shuffleId, rows(stage))
+        if (ChecksummedShuffleExec.copiesItsInput(stage.shuffle)) watch.storedTwice(stage.shuffle.id, rows(stage))
         watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
       case stage: BroadcastQueryStageExec =>
         // The driver gathers the rows, and each executor fetches a copy.

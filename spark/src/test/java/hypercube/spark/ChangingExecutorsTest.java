@@ -125,8 +125,9 @@ class ChangingExecutorsTest {
     }
 
     @BeforeEach
-    void awaitExecutors() {
+    void awaitExecutors() throws Exception {
         keepExecutors(EXECUTORS);
+        executors.awaitGreeted(EXECUTORS);
         Hops.defineIn(spark);
     }
 
@@ -314,6 +315,21 @@ class ChangingExecutorsTest {
                 assertTrue(hasFullReserve(watch.report(), 0), watch.report()::toString);
             }
         }
+    }
+
+    /** Each partition of the join has six readers in a product, and one in each job. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT a.id FROM range(300) a JOIN range(300) b ON a.id = b.id + 1", RereadJoinTest.ONE_CELL})
+    void theReadersOfAJoinsRddGoWhereItsCellsAre(String sql) {
+        spark.conf().set("spark.hypercube.workers", 12);
+        Hypercube.expect(spark.sql(sql));
+        var numbers = spark.range(0, 6, 1, 6).javaRDD();
+        FirstEstimate.ofProgram(spark, () -> {
+                    var rows = spark.sql(sql).javaRDD();
+                    return rows.cartesian(numbers).count() + RereadJoinTest.inThreeJobs(rows);
+                })
+                .assertKept();
     }
 
     /** These executors' buffers hold less than the 21 MB of the one large split, so its fetch can break off. */

@@ -2,8 +2,10 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.spark.sql.SparkSession;
 
 /**
@@ -17,6 +19,18 @@ record FirstEstimate(long rows, long layoutRows, Outcome outcome) {
 
     /** @param fault strikes when the first estimate is told */
     static FirstEstimate of(SparkSession spark, String sql, Runnable fault) {
+        return of(spark, () -> Answer.of(spark.sql(sql)), fault);
+    }
+
+    /** The program must give what it gives without the engine. */
+    static FirstEstimate ofProgram(SparkSession spark, Supplier<Long> program) {
+        Supplier<Answer> answer = () -> new Answer(List.of(program.get().toString()));
+        var run = of(spark, answer, () -> {});
+        run.outcome.assertAnswer(Outcome.withoutEngine(spark, answer));
+        return run;
+    }
+
+    private static FirstEstimate of(SparkSession spark, Supplier<Answer> query, Runnable fault) {
         var stats = new AtomicReference<QueryStats>();
         var rows = new AtomicLong(-1);
         var layoutRows = new AtomicLong();
@@ -27,7 +41,7 @@ record FirstEstimate(long rows, long layoutRows, Outcome outcome) {
             }
         }));
         try (var watch = stats.get()) {
-            var outcome = new Outcome(Answer.of(spark.sql(sql)), watch.report());
+            var outcome = new Outcome(query.get(), watch.report());
             return new FirstEstimate(Math.max(0, rows.get()), layoutRows.get(), outcome);
         }
     }

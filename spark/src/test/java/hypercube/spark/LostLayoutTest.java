@@ -60,7 +60,7 @@ class LostLayoutTest {
 
     @BeforeEach
     void awaitExecutors() throws Exception {
-        Eventually.holds("all have come", () -> executors.ids().size() == EXECUTORS);
+        executors.awaitGreeted(EXECUTORS);
         Hops.defineIn(spark);
         expected = Outcome.pairwise(spark, RINGS);
         before = executors.ids();

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(300)
 class RereadJoinTest {
+    static final String ONE_CELL = "SELECT a.id " + Hops.RING;
+
     private static final String PAIRS = "SELECT a.id AS x, b.id AS y FROM t a JOIN t b ON b.src = a.dst";
     private static final CountDownLatch BEGUN = new CountDownLatch(1);
     private static final CountDownLatch READ = new CountDownLatch(1);
@@ -79,15 +84,54 @@ class RereadJoinTest {
     }
 
     @Test
-    @KnownIssue(name = "cartesian-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
     void aCartesianProductStaysWithinTheEstimate() {
         spark.conf().set("spark.hypercube.slices", 2);
         var numbers = JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of(1, 2, 3, 4), 4);
+        FirstEstimate.ofProgram(
+                        spark,
+                        () -> numbers.cartesian(spark.sql(PAIRS).javaRDD())
+                                .coalesce(1)
+                                .count())
+                .assertKept();
+    }
+
+    /** Numbering the rows takes a job of its own, and so does the sample for a sort. */
+    @Test
+    void soDoSeveralJobsOverOneRdd() {
+        spark.conf().set("spark.hypercube.slices", 2);
+        FirstEstimate.ofProgram(spark, () -> inThreeJobs(spark.sql(PAIRS).javaRDD()))
+                .assertKept();
+    }
+
+    @Test
+    void andOverASingleCell() {
+        Hops.defineIn(spark);
+        Hypercube.expect(spark.sql(ONE_CELL));
+        var run = FirstEstimate.ofProgram(
+                spark, () -> inThreeJobs(spark.sql(ONE_CELL).javaRDD()));
+        assertEquals(1, run.outcome().singleCells());
+        run.assertKept();
+    }
+
+    @Test
+    @KnownIssue(name = "rereading-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
+    void andAProductWithAJoinOfSparks() throws Exception {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        var fetched = spark.sparkContext().longAccumulator();
         try (var watch = Hypercube.watch(spark, estimate -> {})) {
-            numbers.cartesian(spark.sql(PAIRS).javaRDD()).coalesce(1).count();
-            var report = watch.report();
-            assertTrue(report.shuffledRows() <= 1.5 * report.estimate().rows(), FirstEstimate.BROKEN);
+            var rows = spark.sql(PAIRS.replace("JOIN", "LEFT JOIN")).javaRDD();
+            rows.cartesian(spark.range(0, 4, 1, 4).javaRDD()).foreachPartition(pairs -> {
+                pairs.forEachRemaining(pair -> {});
+                var metrics = TaskContext.get().taskMetrics();
+                metrics.mergeShuffleReadMetrics();
+                fetched.add(metrics.shuffleReadMetrics().recordsRead());
+            });
+            assertTrue(fetched.sum() <= 1.5 * watch.report().estimate().rows(), FirstEstimate.BROKEN);
         }
+    }
+
+    static long inThreeJobs(JavaRDD<Row> rows) {
+        return rows.zipWithIndex().values().sortBy(index -> index, true, 2).reduce(Long::sum);
     }
 
     /** The first task stays in the middle of a partition until the second has read all of that partition. */

@@ -2,11 +2,13 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -125,19 +127,39 @@ class StoredInputsTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "-1; SELECT * FROM drawn a LEFT JOIN (SELECT id + 1 AS id FROM drawn) b ON b.id = a.id",
-                "100; SELECT * FROM (SELECT id, count(*) FROM drawn GROUP BY id) a LEFT JOIN range(1) b ON b.id = a.id"
+                "-1; 4000; SELECT * FROM drawn a LEFT JOIN (SELECT id + 1 AS id FROM drawn) b ON b.id = a.id",
+                "100; 2002; SELECT * FROM (SELECT id, count(*) FROM drawn GROUP BY id) a LEFT JOIN range(1) b ON b.id = a.id"
             })
-    void theSecondCopyOfAShufflesInputIsInTheEstimate(int broadcastBytes, String sql) {
-        var session = spark.newSession();
+    void theSecondCopyOfAShufflesInputIsInTheEstimate(int broadcastBytes, long movedRows, String sql) {
+        var session = withDrawnRows();
         session.conf().set("spark.sql.autoBroadcastJoinThreshold", broadcastBytes);
+        var run = FirstEstimate.of(session, sql, () -> {});
+        assertEquals(movedRows, run.outcome().report().otherRows());
+        run.assertKept();
+    }
+
+    /** Each of the two map tasks has 500 rows to copy. */
+    @ParameterizedTest
+    @CsvSource({"499, 500", "1999, 2000"})
+    void andCountsAgainstALimitBeforeItIsMade(long limitRows, long refusedAt) {
+        var session = withDrawnRows();
+        var sql = "SELECT /*+ REPARTITION(2, id) */ id FROM drawn";
+        var refused = new LongAccumulator(Math::min, Long.MAX_VALUE);
+        try (var watch = Hypercube.watch(session, estimate -> {}, limitRows, rows -> {
+            refused.accumulate(rows);
+            throw new IllegalStateException("Too many rows");
+        })) {
+            assertThrows(Exception.class, session.sql(sql)::collectAsList);
+        }
+        assertEquals(refusedAt, refused.get());
+    }
+
+    private static SparkSession withDrawnRows() {
+        var session = spark.newSession();
         UDF1<Long, Long> same = id -> id;
         session.udf().register("draw", functions.udf(same, DataTypes.LongType).asNondeterministic());
         session.sql("SELECT draw(id) AS id FROM range(0, 1000, 1, 2)").createOrReplaceTempView("drawn");
-        var run = FirstEstimate.of(session, sql, () -> {});
-        long fetched = run.outcome().report().otherRows();
-        assertTrue(
-                2 * fetched <= 1.5 * run.rows(), "%,d rows were told, and %,d fetched".formatted(run.rows(), fetched));
+        return session;
     }
 
     private static Answer totals(Dataset<Row> rows) {

@@ -37,6 +37,12 @@ private abstract class GatheringLedger(mayBeLost: Boolean, scheduler: SparkSched
   /** How often each reader has been charged for each input. */
   private val fetches = mutable.Map.empty[(Long, Int), Int].withDefaultValue(0)
 
+  /**
+   * The readers that have been where the rows are. A program may have many, and each of the others is sent there. That
+   * happens to a reader only until it has arrived once, and so is no detour.
+   */
+  private val served: mutable.Set[Long] = mutable.Set.empty
+
   /** An executor that comes later may be a lost machine come back, about to be lost again. */
   private val trusted = scheduler.executors
   private val redirector = new TaskRedirector(scheduler)
@@ -56,6 +62,7 @@ private abstract class GatheringLedger(mayBeLost: Boolean, scheduler: SparkSched
       case DriverRequest.PlaceCell(task, reader) =>
         visited += task.executor
         if (keepers.nonEmpty && keepers.values.forall(_(task.executor))) accepted()
+        if ((keepers.values ++ fetchers.values).exists(_(task.executor))) served += reader
         val hasFetched = fetches.keys.exists(_._1 == reader)
         val isLastFetch = mayBeLost && hasFetched && !keepers.values.exists(_(task.executor))
         !(isLastFetch && !trusted(task.executor) && redirect(task, trusted))
@@ -67,9 +74,11 @@ private abstract class GatheringLedger(mayBeLost: Boolean, scheduler: SparkSched
         fetchers(input) -= task.executor
         val holders = keepers(input) ++ fetchers(input)
         val earlier = fetches((reader, input))
+        if (!served(reader) && redirector.redirect(task, holders)) false
         // A third fetch of one input would take what is in reserve for the others.
-        if (earlier >= 2 && redirect(task, holders)) false
+        else if (earlier >= 2 && redirect(task, holders)) false
         else if (charge(reader, rows, isRepeated = earlier > 0)) {
+          served += reader
           fetches((reader, input)) += 1
           fetchers(input) += task.executor
           true
@@ -95,6 +104,7 @@ private abstract class GatheringLedger(mayBeLost: Boolean, scheduler: SparkSched
   def drop(): Set[String] = synchronized {
     keepers.clear()
     fetchers.clear()
+    served.clear()
     detours = 0
     visited.toSet
   }

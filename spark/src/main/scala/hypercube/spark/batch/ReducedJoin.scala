@@ -115,12 +115,16 @@ private[spark] final class SingleCellBlock private[batch] (
     progress.estimated(estimate, Some(ledger))
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
-    if (mayBeLost) survivors.lease.onRelease {
+    if (mayBeLost || conf.isReadAsRdd) survivors.lease.onRelease {
       runtime.tell(ledger.drop(), ExecutorCommand.Drop(account.ledger))
     }
     () => {
       val running = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
       for (own <- account.execution) own.id = own.id.orElse(running)
+      if (conf.isReadAsRdd) {
+        account.execution.foreach(_.isReadAsRdd = true)
+        listener.holdWhileWatched(survivors.lease)
+      }
       val join =
         SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))
       val inputs = sources.map(inOnePartition(session, _))

@@ -104,6 +104,7 @@ private[spark] final class MultiwayJoinExecution(
       }
       val joined = join(work, totals, onClaim)
       () => {
+        if (conf.isReadAsRdd) listener.holdWhileWatched(lease)
         progress.enter("join")
         joined
       }
@@ -182,7 +183,8 @@ private[spark] final class MultiwayJoinExecution(
       conf.blockRows,
       room.capacity.cores,
       if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor,
-      scanTask.settings
+      scanTask.settings,
+      conf.isReadAsRdd
     )
     val handler =
       new TaskRequestHandler(

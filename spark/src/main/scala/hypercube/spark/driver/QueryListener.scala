@@ -1,6 +1,7 @@
 package hypercube.spark.driver
 
 import hypercube.spark.estimate.FetchReason
+import hypercube.spark.scope.ScratchLease
 import org.apache.spark.sql.classic.SparkSession
 
 /** Is told of a query's rounds, estimates and waits as they happen. */
@@ -20,6 +21,9 @@ trait QueryListener {
 
   /** Does work that gathers statistics, which waits for no estimate and is in no report. */
   def unreported[T](session: SparkSession)(work: => T): T
+
+  /** Keeps scratch data until the query's watch is closed, if it has one, since its estimate is for all the jobs until then. */
+  private[spark] def holdWhileWatched(lease: ScratchLease): Unit
 
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit

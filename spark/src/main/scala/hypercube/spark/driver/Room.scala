@@ -78,7 +78,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
    */
   def spilled(plan: GridPlan, capacity: ClusterCapacity, tiles: Map[String, Long]): Map[String, Long] = {
     val cells = plan.grid.cells.size
-    val areKept = !runtime.context.isLocal
+    val areKept = !runtime.context.isLocal || conf.isReadAsRdd
     val onDisk =
       if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
     val executors = runtime.executorMemory.keySet

@@ -55,8 +55,27 @@ private final class TaskRequestHandler(
    */
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
+  private val readers: ReaderPlacement = new ReaderPlacement(scheduler)
+
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.NextSlices(attempt, held, most, fetchMillis, overheadBytes) =>
+    case next: DriverRequest.NextSlices if descriptor.isReadAsRdd =>
+      readers.synchronized {
+        if (next.mayMove && readers.redirect(next.attempt)) {
+          onOverhead(next.overheadBytes)
+          Assignment(new SchedulerReply.Decline, Array.empty)
+        } else {
+          val answer = answerInPlace(next)
+          if (PartialFunction.cond(answer) { case Assignment(_: SchedulerReply.Work, _) => true }) {
+            readers.wasGivenWork(next.attempt)
+          }
+          answer
+        }
+      }
+    case _ => answerInPlace(request)
+  }
+
+  private def answerInPlace(request: DriverRequest): Any = request match {
+    case DriverRequest.NextSlices(attempt, held, most, fetchMillis, overheadBytes, _) =>
       onOverhead(overheadBytes)
       exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
@@ -88,6 +107,7 @@ private final class TaskRequestHandler(
   /** The run has ended, and the executors have deleted their outputs. */
   def dropped(): Unit = {
     joinScheduler.dropped()
+    readers.synchronized(readers.dropped())
     failure = None
     exhaustion = None
     synchronized {

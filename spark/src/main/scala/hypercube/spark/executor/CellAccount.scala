@@ -33,7 +33,7 @@ final case class CellAccount(
    * that, the task is ended in favour of an executor that has the blocks, or fails if there is none.
    */
   def keptOr(task: TaskContext)(fetch: => Seq[TileBlock]): Seq[TileBlock] = {
-    val store = Option.when(mayBeLost)(ExecutorRuntime.here.round(ledger).cellInputs)
+    val store = Option.when(mayBeLost || execution.exists(_.isReadAsRdd))(ExecutorRuntime.here.round(ledger).cellInputs)
     store.fold(readOrFetch(task, store)(fetch))(_.inTurn(input, task)(readOrFetch(task, store)(fetch)))
   }
 
@@ -75,6 +75,9 @@ object CellAccount {
   /** The SQL query that began a cell's join, if one did. Spark Connect plans before its query has an id. */
   final class Execution extends Serializable {
     @volatile var id: Option[String] = None
+
+    /** Whether a program has the cell's output, and so may read it many times. */
+    @volatile var isReadAsRdd: Boolean = false
   }
 
   /** Stands for all the small tables that the cell's task reads whole. */

@@ -75,19 +75,32 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   /**
    * Asks for up to `most` slices, leaves the fetch group of the last, and enters that of the next. It is all one step, so
    * that the driver always knows what is held here, and its count of shuffled rows is exact.
+   *
+   * @param keepsAll whether every group stays for further readers, also where the scheduler has no more use for it
    */
-  private[executor] def claim(attempt: TaskAttempt, last: Option[Int], most: Int, fetchMillis: Long)(
-      open: FetchManifest => TileFetcher): (Assignment, Option[TileFetcher]) =
+  private[executor] def claim(
+      attempt: TaskAttempt,
+      last: Option[Int],
+      most: Int,
+      fetchMillis: Long,
+      mayMove: Boolean,
+      keepsAll: Boolean)(open: FetchManifest => TileFetcher): (Assignment, Option[TileFetcher]) =
     synchronized {
       val answer =
         runtime
           .ask[Assignment](
             id,
-            DriverRequest.NextSlices(attempt, heldGroups.keys.toArray, most, fetchMillis, overheadBytes.sumThenReset()))
+            DriverRequest.NextSlices(
+              attempt,
+              heldGroups.keys.toArray,
+              most,
+              fetchMillis,
+              overheadBytes.sumThenReset(),
+              mayMove))
       val next = PartialFunction.condOpt(answer.reply) { case work: SchedulerReply.Work =>
         val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1
-        held.keep = work.keep
+        held.keep = work.keep || keepsAll
         held.fetcher
       }
       last.foreach(leave)

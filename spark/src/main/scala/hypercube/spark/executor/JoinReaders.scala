@@ -52,12 +52,13 @@ private final class JoinReaders {
 }
 
 private[spark] object JoinReaders {
-  private val byTask = new ConcurrentHashMap[(TaskContext, Int), JoinReaders]
+  private val byTask = new ConcurrentHashMap[TaskContext, ConcurrentHashMap[Int, JoinReaders]]
 
-  /** @param join is told how often the task has joined the partition before */
-  def open(task: TaskContext, round: Int, partition: Int)(join: Int => Iterator[InternalRow]): Iterator[InternalRow] = {
-    val key = (task, round)
-    if (byTask.putIfAbsent(key, new JoinReaders) == null) task.addTaskCompletionListener[Unit](_ => byTask.remove(key))
-    byTask.get(key).open(partition, join)
+  /** @param join is told how often the task has joined the partition before, and whether this is its first read of any join */
+  def open(task: TaskContext, round: Int, partition: Int)(
+      join: (Int, Boolean) => Iterator[InternalRow]): Iterator[InternalRow] = {
+    val isFirstRead = byTask.putIfAbsent(task, new ConcurrentHashMap) == null
+    if (isFirstRead) task.addTaskCompletionListener[Unit](_ => byTask.remove(task))
+    byTask.get(task).computeIfAbsent(round, _ => new JoinReaders).open(partition, join(_, isFirstRead))
   }
 }

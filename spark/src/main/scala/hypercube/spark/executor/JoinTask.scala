@@ -11,7 +11,7 @@ import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
 import hypercube.core.tile.{ColumnarRows, WordHash}
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
-import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.{BarrierTaskContext, Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SQLExecution
@@ -26,6 +26,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  * @param cellBytes the most memory that one cell may hold
  * @param cores how many tasks an executor can run at once
  * @param aloneFor how long a task runs before idle cores join for it
+ * @param isReadAsRdd whether a program has the output, and so may read each partition many times
  */
 final case class JoinTaskDescriptor(
     round: Int,
@@ -42,19 +43,22 @@ final case class JoinTaskDescriptor(
     batchRows: Int,
     cores: Int,
     aloneFor: FiniteDuration,
-    settings: SessionSettings)
+    settings: SessionSettings,
+    isReadAsRdd: Boolean)
 
 /**
  * One task of the join: the tuples of whichever slices the scheduler gives it, one run after another.
  *
  * @param reader who reads the output, as [[JoinTask.reader]] gives it
+ * @param mayMove whether the task may be started again on the executor that keeps this partition's cells
  */
 final class JoinTask private (
     descriptor: JoinTaskDescriptor,
     scan: RDD[ColumnarRows],
     index: Int,
     task: TaskContext,
-    reader: Long)
+    reader: Long,
+    mayMove: Boolean)
     extends Iterator[InternalRow] {
   private val runtime = ExecutorRuntime.here
   private val round = runtime.round(descriptor.round)
@@ -92,7 +96,7 @@ final class JoinTask private (
     SparkSchedulerState.stopIfKilled(task)
     runtime.yieldToPasses()
     val most = math.max(pace.nextLength(System.nanoTime), 1 + joiner.idleCores)
-    val (assignment, fetcher) = round.claim(attempt, group, most, fetchMillis)(open)
+    val (assignment, fetcher) = round.claim(attempt, group, most, fetchMillis, mayMove, descriptor.isReadAsRdd)(open)
     fetchMillis = 0
     moveTo(PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group })
     assignment.reply match {
@@ -180,10 +184,12 @@ private[spark] object JoinTask {
       index: Int,
       task: TaskContext): Iterator[InternalRow] = {
     val first = reader(task, descriptor.execution)
-    if (isOf(descriptor.execution, task)) new JoinTask(descriptor, scan, index, task, first)
+    if (isOf(descriptor.execution, task)) new JoinTask(descriptor, scan, index, task, first, mayMove = false)
     else {
-      JoinReaders.open(task, descriptor.round, index) { earlierReads =>
-        new JoinTask(descriptor, scan, index, task, WordHash.route(first) + earlierReads)
+      JoinReaders.open(task, descriptor.round, index) { (earlierReads, isFirstRead) =>
+        // Declining a barrier's task would fail its whole stage.
+        val mayMove = isFirstRead && !task.isInstanceOf[BarrierTaskContext]
+        new JoinTask(descriptor, scan, index, task, WordHash.route(first) + earlierReads, mayMove)
       }
     }
   }

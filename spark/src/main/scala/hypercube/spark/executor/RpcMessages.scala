@@ -35,9 +35,16 @@ object DriverRequest {
   /**
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
    * the attempt's last slices waited for their tiles. `overheadBytes` is what the executor's fetches have lately put on
-   * the wire beside the tiles themselves: requests, envelopes and second hops.
+   * the wire beside the tiles themselves: requests, envelopes and second hops. `mayMove` lets the driver have the task
+   * started again where its partition's cells are kept.
    */
-  final case class NextSlices(attempt: TaskAttempt, held: Array[Int], most: Int, fetchMillis: Long, overheadBytes: Long)
+  final case class NextSlices(
+      attempt: TaskAttempt,
+      held: Array[Int],
+      most: Int,
+      fetchMillis: Long,
+      overheadBytes: Long,
+      mayMove: Boolean)
       extends DriverRequest
 
   /** Answered with the `PeerAddress` of every executor, in the order of the relay grid. */

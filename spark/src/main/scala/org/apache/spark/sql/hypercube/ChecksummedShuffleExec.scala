@@ -44,6 +44,11 @@ final class ChecksummedShuffleExec(
 }
 
 object ChecksummedShuffleExec {
+
+  /** Whether each of the shuffle's rows first moves to a second executor. */
+  def copiesItsInput(shuffle: SparkPlan): Boolean = shuffle.isInstanceOf[ChecksummedShuffleExec] &&
+    new SparkSchedulerState(shuffle.session.sparkContext).executors.size > 1
+
   def of(plain: ShuffleExchangeExec): ChecksummedShuffleExec =
     new ChecksummedShuffleExec(plain.outputPartitioning, plain.child, plain.shuffleOrigin, plain.advisoryPartitionSize)
 }
