@@ -11,7 +11,7 @@ moved 409 times an estimate that called itself whole. `explain` gave 0 rows for 
 
 **Test.** `FirstEstimateTest`, `SeveralBlocksTest` and `ExplainTest`. The fuzzers reject a bound that the blocks' own estimates pass, and the fault checker no longer expects the first estimate to be broken.
 
-**Still open.** The README lists `pivot-outgrows-estimate` and `explain-reserve-differs`.
+**Still open.** The README lists `explain-reserve-differs`.
 
 **Cost.** A query with a bound scans some inputs once more, to count them. Its `estimated_rows` is that bound in the report too, and so in a night's totals; the blocks' exact figures are under `blocks`.
 JSON has the new field `is_bound`, `left_out` is always empty, and `Estimate in all` is printed before the blocks' estimates instead of after them.
