@@ -379,7 +379,8 @@ Each was switched on alone, in local mode, until a query failed. All that were c
 | An error from a part of a group is not taken for a false one | **Missed** in 2,340, and in 1,680 bursts |
 
 The first two misses were the grammar's. It drew an empty hop again, and a NULL empties NOT IN; and it never tested a ROLLUP's keys for NULL. Both are drawn now.
-Two defects remain unnoticed. We think that a reduction hardly ever leaves a part of a group that then matters, but did not show it. `WitnessRulesTest` holds the guard against false errors.
+So were the two in bold: it hardly ever drew a query in which a part of a group matters. The seeds from 1,000,000 on also draw the two shapes of `CutGroups`, and earlier seeds still name the cases that they did.
+With either defect planted again, 2 of the 120 queries of seed 1,000,000 failed: by wrong answers for the first, and by `REMAINDER_BY_ZERO` for the second. Without a defect all 120 passed.
 
 ## Against the first estimate
 
@@ -402,6 +403,8 @@ forms. `NullLogicGrammar` draws them over tables of at most six rows, and DuckDB
 Spark refuses about 4% of the wide grammar's queries, mostly for an aggregate in ORDER BY.
 
 - The wide grammar alone found little but the first two kinds in 1,200 seeds. The seeds from 1,000,000 on therefore draw four narrow forms.
-- The seeds from 2,000,000 on draw array indexes, those from 3,000,000 interval frames, and those from 4,000,000 nested correlations. `NullLogicFuzzerTest` requires stock Spark to be wrong on the first two kinds. Collations are not drawn.
+- The seeds from 2,000,000 on draw array indexes, those from 3,000,000 interval frames, those from 4,000,000 nested correlations, and those from 5,000,000 collations. `NullLogicFuzzerTest` requires stock Spark to be wrong on all but the correlations.
+- For collations DuckDB gets plain text, and `lower` wherever names are compared.
+- With one rule taken out of the extension, the first 40 seeds of its kind gave 7 wrong answers without `NullableElements`, 3 without `RestartRangeFrames`, and 3 without `KeepEqualKeysTogether`.
 - At first a query was judged only if DuckDB gave one answer with and without its optimiser. That hid all 11 joins under NOT, on which its two answers differ. It now runs without its optimiser.
 - One query among the seeds 400 to 1,199 kept stock Spark's optimiser busy for minutes. Queries of over 1,000 characters are now skipped, but a run has no time limit.

@@ -17,6 +17,9 @@ final class Cases {
     /** The seeds from this on draw {@link Grammar#RENAMING}, so that each earlier one still names the case that it did. */
     static final int FIRST_RENAMING_SEED = 100_000_000;
 
+    /** The layered seeds from this on draw {@link Grammar#CUTTING}, for the same reason. */
+    static final int FIRST_CUTTING_SEED = 1_000_000;
+
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 
     private static final int MOST_RELATIVES = 9;
@@ -29,7 +32,13 @@ final class Cases {
         /** The same with {@link Renamings}. */
         RENAMING,
         /** Paths whose hops are layers of those constructs. It is drawn only in batches. */
-        LAYERED
+        LAYERED,
+        /** Those, and the shapes of {@link CutGroups}. */
+        CUTTING;
+
+        boolean isLayered() {
+            return this == LAYERED || this == CUTTING;
+        }
     }
 
     private final Engines engines;
@@ -47,7 +56,7 @@ final class Cases {
         this.database = switch (grammar) {
             case BLOCKS -> Database.draw(dice);
             case NESTED, RENAMING -> Database.drawPlain(dice);
-            case LAYERED -> Payments.draw(dice);
+            case LAYERED, CUTTING -> Payments.draw(dice);
         };
     }
 
@@ -62,7 +71,7 @@ final class Cases {
 
     /** The tables as a batch finds them, when so many of their appends have been made. */
     Database afterAppends(int made, int all) {
-        return (grammar == Grammar.LAYERED ? database : database.asSnapshots()).afterAppends(made, all);
+        return (grammar.isLayered() ? database : database.asSnapshots()).afterAppends(made, all);
     }
 
     Case draw(long seed) throws SQLException {
@@ -77,8 +86,9 @@ final class Cases {
 
     /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
     List<Statement> related(Dice dice, int count, boolean wrapsOnOverflow) {
-        if (grammar == Grammar.LAYERED) {
-            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part)).draw(count);
+        if (grammar.isLayered()) {
+            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part))
+                    .draw(count, grammar == Grammar.CUTTING);
         }
         List<Statement> queries = new ArrayList<>();
         while (queries.size() < count) {

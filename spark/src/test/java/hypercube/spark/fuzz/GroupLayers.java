@@ -142,7 +142,7 @@ final class GroupLayers {
                         List.of(hops.isComposite() ? "t.src" : "t.id % 50"));
     }
 
-    private static List<String> with(List<String> keys, String more) {
+    static List<String> with(List<String> keys, String more) {
         return Stream.concat(keys.stream(), Stream.of(more)).toList();
     }
 
@@ -153,7 +153,7 @@ final class GroupLayers {
                 hops.dice().chance(0.5) ? optional(" HAVING " + having(hops)) : "");
     }
 
-    private static Syntax everyGroup(HopGrammar hops, Syntax below, List<String> keys, String grouping) {
+    static Syntax everyGroup(HopGrammar hops, Syntax below, List<String> keys, String grouping) {
         var dice = hops.dice();
         var aggregates = new HashMap<String, String>();
         for (String column : Payments.COLUMNS) {

@@ -3,6 +3,7 @@ package hypercube.spark.fuzz;
 import static hypercube.spark.fuzz.Syntax.optional;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -20,7 +21,9 @@ final class LayeredQueries {
         DISTINCT_TRACE,
         GROUPED_TRACE,
         NO_JOIN,
-        BURST
+        BURST,
+        BURST_OF_SERIES,
+        CHECKED_PARTITIONS
     }
 
     private static final Pattern CONSTRUCT = Pattern.compile("/\\* ([A-Z_]+) \\*/");
@@ -48,12 +51,15 @@ final class LayeredQueries {
                 .toList();
     }
 
-    List<Statement> draw(int count) {
+    /** @param cutsGroups whether the shapes of {@link CutGroups} are drawn too */
+    List<Statement> draw(int count, boolean cutsGroups) {
+        var shapes = EnumSet.allOf(Shape.class);
+        if (!cutsGroups) shapes.removeAll(List.of(Shape.BURST_OF_SERIES, Shape.CHECKED_PARTITIONS));
         List<Statement> queries = new ArrayList<>();
         while (queries.size() < count) {
             var shape = dice.chance(0.45)
                     ? dice.pick(Shape.PATH_OVER_ONE_CTE, Shape.PATH_OVER_OWN_HOPS)
-                    : dice.pick(Shape.values());
+                    : dice.pick(shapes.toArray(Shape[]::new));
             var finds = Syntax.subquery("/* " + shape + " */ $", finds(shape));
             if (!worthwhile.test(finds)) continue;
             var query = report(finds);
@@ -78,6 +84,8 @@ final class LayeredQueries {
             case DISTINCT_TRACE -> trace(false);
             case GROUPED_TRACE -> trace(true);
             case BURST -> GroupLayers.burst(hops, hops.layered(dice.pick(0, 0, 1, 2)));
+            case BURST_OF_SERIES -> CutGroups.burstOfSeries(hops, hops.layered(dice.pick(0, 0, 1)));
+            case CHECKED_PARTITIONS -> CutGroups.checkedPartitions(hops, hops.layered(dice.pick(0, 0, 1)));
             case NO_JOIN ->
                 Syntax.of(
                         "SELECT * FROM $ t WHERE $",

@@ -28,6 +28,7 @@ public final class NullLogicFuzzer {
     static final int FIRST_INDEX_SEED = 2_000_000;
     static final int FIRST_FRAME_SEED = 3_000_000;
     static final int FIRST_NESTED_SEED = 4_000_000;
+    static final int FIRST_COLLATION_SEED = 5_000_000;
 
     /** Spark can take many minutes to plan deeply nested expressions. */
     private static final int LONGEST_QUERY = 1000;
@@ -133,15 +134,16 @@ public final class NullLogicFuzzer {
         if (seed < FIRST_NARROW_SEED) return grammar.query();
         if (seed < FIRST_INDEX_SEED) return grammar.narrowQuery();
         if (seed < FIRST_FRAME_SEED) return grammar.indexQuery();
-        return seed < FIRST_NESTED_SEED ? grammar.frameQuery() : grammar.nestedQuery();
+        if (seed < FIRST_NESTED_SEED) return grammar.frameQuery();
+        return seed < FIRST_COLLATION_SEED ? grammar.nestedQuery() : new CollationGrammar(new Dice(seed)).query();
     }
 
     /** DuckDB's optimiser is off, since it changes some of these answers. */
     private static Optional<Answer> rightAnswer(DuckDb duckDb, String sql) {
         if (sql.length() > LONGEST_QUERY) return Optional.empty();
         try {
-            return Optional.of(
-                    duckDb.answerAsWritten(NullLogicGrammar.forDuckDb(sql)).sorted());
+            return Optional.of(duckDb.answerAsWritten(NullLogicGrammar.forDuckDb(CollationGrammar.forDuckDb(sql)))
+                    .sorted());
         } catch (SQLException cannotSay) {
             return Optional.empty();
         }

@@ -24,8 +24,13 @@ class NullLogicFuzzerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {NullLogicFuzzer.FIRST_INDEX_SEED, NullLogicFuzzer.FIRST_FRAME_SEED})
-    void soDoArrayIndexesAndIntervalFramesThatStockSparkGetsWrong(int firstSeed) throws Exception {
+    @ValueSource(
+            ints = {
+                NullLogicFuzzer.FIRST_INDEX_SEED,
+                NullLogicFuzzer.FIRST_FRAME_SEED,
+                NullLogicFuzzer.FIRST_COLLATION_SEED
+            })
+    void soDoIndexesFramesAndCollationsThatStockSparkGetsWrong(int firstSeed) throws Exception {
         var counts = new NullLogicFuzzer(LocalSpark::session, firstSeed, 40).run(LocalSpark.CORES);
         assertEquals(40, counts.get(Result.AGREED) + counts.getOrDefault(Result.NOT_JUDGED, 0), counts::toString);
         assertTrue(counts.get(Result.AGREED) >= 36, counts::toString);
