@@ -1,6 +1,7 @@
 package hypercube.spark
 
 import hypercube.spark.batch.QueryReducer
+import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
 import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rings.SearchFunctions
@@ -13,6 +14,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.execution.command.SetCommand
 import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
 
 /**
@@ -27,6 +29,10 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       ElasticThreadPools.watch(session.sessionState.conf)
       _ => ()
     }
+    extensions.injectCheckRule(_ => {
+      case SetCommand(Some((name, Some(value)))) => HypercubeSettings.check(name, value)
+      case _ =>
+    })
     extensions.injectPlanNormalizationRule(_ => KeepColumnsOfRandomSplit)
     extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
     extensions.injectPlanNormalizationRule(_ => KeepKeysOfCorrelations)

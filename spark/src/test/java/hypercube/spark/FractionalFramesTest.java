@@ -1,9 +1,11 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
+import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -54,9 +56,36 @@ class FractionalFramesTest {
     @CsvSource(delimiter = ';', textBlock = """
             CAST(n AS INTERVAL DAY);  UNBOUNDED PRECEDING AND INTERVAL 36 HOUR PRECEDING;  b.n <= a.n - 1.5
             CAST(n AS INTERVAL YEAR); INTERVAL 18 MONTH FOLLOWING AND UNBOUNDED FOLLOWING; b.n >= a.n + 1.5
+            CAST(n AS INTERVAL DAY);  UNBOUNDED PRECEDING AND 2 PRECEDING;                 b.n <= a.n - 2
+            make_dt_interval(n);      UNBOUNDED PRECEDING AND 0 PRECEDING;                 b.n <= a.n
             """)
     void theKeyMayBeAnInterval(String order, String frame, String condition) {
         assertSameRows(FRAMED.formatted(order, frame), JOINED.formatted(condition));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            float(2e7 + 2 * @n); UNBOUNDED PRECEDING AND 1 PRECEDING;   %2$s <= %1$s - 1
+            float(1e6 + @amount * 25); 0.24 PRECEDING AND CURRENT ROW;  %2$s BETWEEN %1$s - 0.24 AND %1$s
+            float(@n); 1e-9 FOLLOWING AND 2F FOLLOWING;                 %2$s BETWEEN %1$s + 1e-9 AND %1$s + 2
+            float(@amount); 0.01F PRECEDING AND CURRENT ROW;            %2$s BETWEEN %1$s - 0.01F AND %1$s
+            """)
+    void theKeyMayBeAFloat(String key, String frame, String condition) {
+        assertSameRows(
+                FRAMED.formatted(key.replace("@", ""), frame),
+                JOINED.formatted(condition.formatted(key.replace("@", "a."), key.replace("@", "b."))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            n;                   INTERVAL 2 HOUR PRECEDING AND CURRENT ROW
+            amount;              1 PRECEDING AND INTERVAL 1 YEAR FOLLOWING
+            make_dt_interval(n); 2 PRECEDING AND CURRENT ROW
+            make_ym_interval(n); CURRENT ROW AND 2 FOLLOWING
+            """)
+    void aUnitOfTimeIsNotGuessed(String order, String frame) {
+        var refusal = assertThrows(AnalysisException.class, () -> mended.sql(FRAMED.formatted(order, frame)));
+        assertTrue(refusal.getMessage().contains("a number has no unit of time"), refusal.getMessage());
     }
 
     @Test

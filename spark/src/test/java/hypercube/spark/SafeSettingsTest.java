@@ -59,6 +59,15 @@ class SafeSettingsTest {
     }
 
     @Test
+    void nullIsInNoEmptyListWithoutAnsiMode() {
+        var query = "SELECT NULL IN (SELECT id FROM t WHERE false)";
+        var stock = LocalSpark.stockSession(fixed);
+        List.of(fixed, stock).forEach(session -> session.conf().set("spark.sql.ansi.enabled", false));
+        assertEquals(List.of("false"), rows(fixed, query));
+        assertNotEquals(List.of("false"), rows(stock, query));
+    }
+
+    @Test
     void aUsersOwnSettingsStay() {
         var rules = "spark.sql.optimizer.excludedRules";
         var filters = "spark.sql.optimizer.runtime.bloomFilter.enabled";

@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -101,12 +101,55 @@ class ValidQueriesTest {
         assertSameRows("SELECT %s FROM transfers", values, reworded);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            dst > (SELECT min(src) FROM transfers);                  dst > 0
+            dst IN (SELECT nullif(id, 7) FROM watchlist);            dst % 7 = 0 AND dst > 7
+            EXISTS (SELECT 1 FROM watchlist w WHERE w.id = dst);     dst % 7 = 0 AND dst > 0
+            (SELECT count(*) FROM watchlist w WHERE w.id = dst) = 1; dst % 7 = 0 AND dst > 0
+            """)
+    void aDivisionThatAFilterWithASubqueryGuards(String filter, String reworded) {
+        for (String groups : List.of("", "GROUP BY src % 2", "GROUP BY ROLLUP (channel)")) {
+            assertSameRows(
+                    "SELECT %s, count(DISTINCT src) FROM transfers " + groups.replace("%", "%%"),
+                    "sum(DISTINCT 100 DIV dst) FILTER (WHERE %s)".formatted(filter),
+                    "sum(DISTINCT 100 DIV if(%s, dst, NULL))".formatted(reworded));
+        }
+    }
+
     @Test
-    @KnownIssue(name = "filter-with-subquery-does-not-guard", failsWith = "DIVIDE_BY_ZERO")
-    void aDivisionThatAFilterWithASubqueryGuards() {
-        assertDoesNotThrow(() -> aDivisionThatAFilterGuards(
-                "sum(DISTINCT 100 DIV dst) FILTER (WHERE dst > (SELECT min(src) FROM transfers))",
-                "sum(DISTINCT 100 DIV nullif(dst, 0))"));
+    void aRandomWithThatReadsAnother() {
+        assertSameRows("""
+                WITH c AS (SELECT *, %1$s AS r FROM transfers),
+                d AS (SELECT a.id, b.src, b.dst, a.r = b.r AS x, %1$s AS r FROM c a JOIN c b USING (id))
+                SELECT a.id, b.dst, b.x FROM d a JOIN d b ON a.id = b.id WHERE a.id > 1""", "rand()", "0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT src FROM %1$s WHERE id = 1 UNION ALL SELECT dst FROM %1$s UNION ALL SELECT amount FROM %1$s
+            SELECT a.src, b.dst FROM %1$s a JOIN %1$s b USING (id)
+            SELECT a.src, b.dst, c.amount FROM %1$s a LEFT JOIN %1$s b USING (id) LEFT JOIN %1$s c USING (id)
+            SELECT sum(src), (SELECT sum(dst) FROM %1$s) FROM %1$s
+            """)
+    void aDataFrameWithARandomWithIsReadTwice(String query) {
+        var rows =
+                "WITH t AS (FROM transfers), c AS (SELECT *, %s AS r FROM t) SELECT * FROM c UNION ALL SELECT * FROM c";
+        stock.sql(rows.formatted("0")).createOrReplaceTempView("plain");
+        sessions.forEach(session -> session.sql(rows.formatted("rand()")).createOrReplaceTempView("drawn"));
+        assertSameRows(query, "drawn", "plain");
+    }
+
+    @Test
+    void eachCopyOfACachedRandomWithReadsTheCache() {
+        var drawn = sessions.get(0)
+                .sql("WITH c AS (SELECT rand() FROM range(9)) SELECT * FROM c UNION ALL SELECT * FROM c");
+        for (var cached : List.of(drawn, drawn.union(drawn).distinct())) {
+            cached.cache();
+            var leaves = cached.union(cached).queryExecution().withCachedData().collectLeaves();
+            cached.unpersist();
+            assertEquals(2, leaves.count(leaf -> leaf instanceof InMemoryRelation), leaves::toString);
+        }
     }
 
     @ParameterizedTest

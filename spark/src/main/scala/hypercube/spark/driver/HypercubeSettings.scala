@@ -116,6 +116,14 @@ object HypercubeSettings {
       Eager
     ).asJava
 
+  /** Refuses a value before it is set. Afterwards even the statement that would mend it could not be planned. */
+  private[spark] def check(name: String, value: String): Unit = if (name.startsWith("spark.hypercube.")) {
+    val trial = new SQLConf
+    trial.setConfString(name, value)
+    Seq[SQLConf => Any](isEnabled, areFixesEnabled, areVectorsEnabled, yieldBytes, vectorMemory, planMemory, tuning)
+      .foreach(read => read(trial))
+  }
+
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
 
   /** Has this thread plan with Spark's own joins. */

@@ -1,9 +1,12 @@
 package hypercube.spark.fixes
 
+import scala.collection.mutable
+
 import hypercube.spark.recognise.FlattenedJoins.cannotFail
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression.hasSubquery
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.expressions.{Expression, If, Literal, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, If, Literal}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE_EXPRESSION
 
@@ -12,22 +15,43 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE_EXPRESSION
  * a DISTINCT aggregate is rewritten, and otherwise those of their parts that occur twice.
  */
 private object GuardFilteredArguments extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan =
+  override def apply(plan: LogicalPlan): LogicalPlan = inAggregates(plan)(withGuards)
+
+  /**
+   * Two copies of a subquery might differ, so such a filter becomes a column of the aggregate's input. This runs after
+   * the rules that expect a ROLLUP's or a session's operators right below their aggregate.
+   */
+  object BySubqueries extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = inAggregates(plan) { aggregate =>
+      val columns = mutable.LinkedHashMap.empty[Expression, Alias]
+      val reading = aggregate.transformExpressionsUp {
+        case call @ AggregateExpression(function, _, _, Some(filter), _)
+            if hasSubquery(filter) && !function.children.forall(isHarmless) =>
+          val column = columns.getOrElseUpdate(filter.canonicalized, Alias(filter, "is_aggregated")())
+          call.withNewChildren(Seq(function, column.toAttribute))
+      }
+      if (columns.isEmpty) aggregate
+      else withGuards(reading.copy(child = Project(aggregate.child.output ++ columns.values, aggregate.child)))
+    }
+  }
+
+  private def inAggregates(plan: LogicalPlan)(change: Aggregate => Aggregate): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(AGGREGATE_EXPRESSION)) {
-        case aggregate: Aggregate if aggregate.resolved =>
-          aggregate.transformExpressionsUp {
-            case call @ AggregateExpression(function, _, _, Some(filter), _) if canBeCopied(filter) =>
-              call.withNewChildren(Seq(function.mapChildren(guarded(_, filter)), filter))
-          }
+        case aggregate: Aggregate if aggregate.resolved => change(aggregate)
       }
 
-  private def canBeCopied(filter: Expression): Boolean = filter.deterministic && !SubqueryExpression.hasSubquery(filter)
+  private def withGuards(aggregate: Aggregate): Aggregate = aggregate.transformExpressionsUp {
+    case call @ AggregateExpression(function, _, _, Some(filter), _) if !hasSubquery(filter) =>
+      call.withNewChildren(Seq(function.mapChildren(guarded(_, filter)), filter))
+  }
+
+  private def isHarmless(argument: Expression): Boolean = argument.foldable || cannotFail(argument)
 
   private def guarded(argument: Expression, filter: Expression): Expression = argument match {
     case If(`filter`, _, Literal(null, _)) => argument
-    case _ if argument.foldable || cannotFail(argument) => argument
+    case _ if isHarmless(argument) => argument
     case _ => If(filter, argument, Literal(null, argument.dataType))
   }
 }

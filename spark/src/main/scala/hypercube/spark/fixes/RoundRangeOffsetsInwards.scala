@@ -30,7 +30,7 @@ private object RoundRangeOffsetsInwards extends Rule[LogicalPlan] {
       }
 
   private def rounded(bound: Expression, mode: RoundingMode): Expression = bound match {
-    case cast @ Cast(offset, key, _, _) if cast.getTagValue(Cast.USER_SPECIFIED_CAST).isEmpty =>
+    case CastToKey(cast @ Cast(offset, key, _, _)) =>
       val whole = (key, offset.dataType) match {
         case (ByteType | ShortType | IntegerType | LongType, _) => number(offset, 0, mode)
         case (decimal: DecimalType, _) => number(offset, decimal.scale, mode)

@@ -30,6 +30,8 @@ object SafeSettings {
   private val Defaults: Map[String, String] = Map(
     // On, the parser computes a VALUES list, which speeds up long ones, but does so before an OVERLAY in it is mended.
     "spark.sql.parser.eagerEvalOfUnresolvedInlineTable" -> "false",
+    // On, as it is by default without ANSI mode, a NULL is sometimes neither in an empty list nor outside it.
+    "spark.sql.legacy.nullInEmptyListBehavior" -> "false",
     // On, from_json parses only the fields that are read, and so overlooks that a record is corrupt.
     "spark.sql.optimizer.enableJsonExpressionOptimization" -> "false",
     // On, it saves an anti join where both sides read one table, but matches their columns by name.

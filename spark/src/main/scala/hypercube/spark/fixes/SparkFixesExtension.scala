@@ -6,6 +6,7 @@ import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit,
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
@@ -26,11 +27,13 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPostHocResolutionRule(_ => AggregateOriginalKeys)
     extensions.injectPostHocResolutionRule(_ => MendPivotCells)
     extensions.injectResolutionRule(_ => PlainListAgg.InsertInPivots)
+    extensions.injectResolutionRule(_ => MatchRangeOffsetsToKey)
     extensions.injectPlanNormalizationRule(_ => PlainListAgg.Insert)
     extensions.injectPlanNormalizationRule(_ => GuardFilteredArguments)
     extensions.injectPlanNormalizationRule(_ => KeepCastsOfTimes)
     extensions.injectPlanNormalizationRule(_ => KeepGrandTotal)
     extensions.injectPlanNormalizationRule(_ => MergeSessionsFirst)
+    extensions.injectPlanNormalizationRule(_ => GuardFilteredArguments.BySubqueries)
     extensions.injectPlanNormalizationRule(_ => RoundRangeOffsetsInwards)
     extensions.injectPlanNormalizationRule(_ => KeepEqualKeysTogether)
     extensions.injectPlanNormalizationRule(_ => KeepOuterSpellingsApart)
@@ -41,11 +44,13 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(_ => KeepSubqueryAboveUnion)
     extensions.injectPlanNormalizationRule(_ => HideSubqueryFromUnion)
     extensions.injectPlanNormalizationRule(_ => SkippedSubquery.Mark)
+    extensions.injectPlanNormalizationRule(session => new NumberCopiedWithsApart(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(new SkippedSubquery.Optimise(_))
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectOptimizerRule(_ => NullSafeJoinKeys)
     extensions.injectOptimizerRule(_ => KeepSubqueryAboveUnion)
     extensions.injectOptimizerRule(_ => HideSubqueryFromUnion)
+    extensions.injectOptimizerRule(_ => KeepNestedReadersPruned)
     extensions.injectPreCBORule(_ => LiftInAboveAggregate)
     extensions.injectPreCBORule(_ => KeepNullOfInSubquery)
     extensions.injectPreCBORule(_ => KeepListingsApart)

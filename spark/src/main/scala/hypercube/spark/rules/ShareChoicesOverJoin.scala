@@ -16,6 +16,7 @@ import hypercube.spark.recognise.{
   ReadersGuards,
   Repeatability
 }
+import hypercube.spark.rules.PlanInputs.mapBelow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{InlineCTE, ReorderJoin}
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -261,11 +262,6 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
       isSorted(rows.children.head)
     case _ => false
   }
-
-  private def mapBelow(node: LogicalPlan)(change: LogicalPlan => LogicalPlan): LogicalPlan =
-    node.mapChildren(change).transformExpressions { case subquery: SubqueryExpression =>
-      subquery.withNewPlan(change(subquery.plan))
-    }
 }
 
 /**
