@@ -1,16 +1,20 @@
 package hypercube.gateway.sql;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
+import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.TableDraft;
 import hypercube.store.catalog.VersionCatalog;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.PlanWithUnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
@@ -23,6 +27,7 @@ import org.apache.spark.sql.catalyst.plans.logical.DropView;
 import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTable;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
@@ -33,6 +38,7 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
+import scala.collection.immutable.List$;
 import scala.collection.immutable.Seq;
 
 /** A parsed statement that changes one of the store's tables or views, and so publishes a version. */
@@ -41,7 +47,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     static Optional<ChangeStatement> of(SparkSession session, String sql, LogicalPlan plan) {
         boolean creates = plan instanceof CreateView || plan instanceof V2CreateTablePlan;
         return targetOf(plan)
-                .flatMap(ChangeStatement::nameOf)
+                .flatMap(target -> nameOf(target, session))
                 .filter(name -> creates || !session.sessionState().catalog().isTempView(name))
                 .flatMap(name -> GatewayCatalog.identifierOf(session, asJava(name)))
                 .map(target -> new ChangeStatement(sql, plan, target));
@@ -101,6 +107,10 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     private static Optional<LogicalPlan> targetOf(LogicalPlan plan) {
         if (plan instanceof UnresolvedWith with) {
             return targetOf(with.child());
+        } else if (plan instanceof PlanWithUnresolvedIdentifier late) {
+            // An INSERT is built only once its IDENTIFIER clause has a value, but is of the same kind for any name.
+            Seq<String> anyName = asScala(List.of("name")).toList();
+            return targetOf(late.planBuilder().apply(anyName, late.children())).map(target -> late);
         } else if (plan instanceof InsertIntoStatement insert) {
             return Optional.of(insert.table());
         } else if (plan instanceof V2CreateTablePlan create) {
@@ -118,15 +128,29 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         return isFirstChild ? Optional.of(plan.children().head()) : Optional.empty();
     }
 
-    private static Optional<Seq<String>> nameOf(LogicalPlan target) {
+    private static Optional<Seq<String>> nameOf(LogicalPlan target, SparkSession session) {
         if (target instanceof SubqueryAlias alias) {
-            return nameOf(alias.child());
+            return nameOf(alias.child(), session);
+        } else if (target instanceof PlanWithUnresolvedIdentifier late) {
+            return computedName(late, session);
         } else if (target instanceof UnresolvedRelation relation) {
             return Optional.of(relation.multipartIdentifier());
         } else if (target instanceof UnresolvedTable table) {
             return Optional.of(table.multipartIdentifier());
         }
         return target instanceof UnresolvedIdentifier name ? Optional.of(name.nameParts()) : Optional.empty();
+    }
+
+    /** An analyst may not compute names, and nothing of the statement is evaluated before it is refused. */
+    private static Optional<Seq<String>> computedName(PlanWithUnresolvedIdentifier late, SparkSession session) {
+        var computed = new AtomicReference<Seq<String>>();
+        if (ServerContext.current().caller(session).mayDoAnything()) {
+            SparkInternals.analyse(session, late.copy(late.identifierExpr(), List$.MODULE$.empty(), (name, none) -> {
+                computed.set(name);
+                return new OneRowRelation();
+            }));
+        }
+        return Optional.ofNullable(computed.get());
     }
 
     private static String kind(boolean isView) {

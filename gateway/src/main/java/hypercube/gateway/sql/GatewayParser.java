@@ -20,6 +20,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.parser.NamedParameterContext;
 import org.apache.spark.sql.catalyst.parser.ParameterContext;
+import org.apache.spark.sql.catalyst.parser.ParameterHandler;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.catalyst.parser.ParserInterface;
 import org.apache.spark.sql.catalyst.parser.PositionalParameterContext;
@@ -83,6 +84,10 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             }
         }
         ParameterContext pasted = pasted(context);
+        Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
+        if (explain.lookingAt()) {
+            return explainAnalyze(withParameters(sql.substring(explain.end()), pasted));
+        }
         return statement(sql, text -> limited().parsePlanWithParameters(text, pasted));
     }
 
@@ -135,6 +140,19 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
 
     private String withVariables(String sql) {
         return new TextVariables(session).pasteInto(sql);
+    }
+
+    /** Spark finds the markers with its own grammar, which has no {@link SinceClause}. */
+    private String withParameters(String query, ParameterContext values) {
+        return SinceClause.in(query)
+                .map(since -> new SinceClause(since.version(), substituted(since.query(), values)).text())
+                .orElseGet(() -> substituted(query, values));
+    }
+
+    private String substituted(String query, ParameterContext values) {
+        RequestPlanningLimit.watchExecution(session.sparkContext());
+        return ParameterHandler.substituteParameters(withVariables(query), values)
+                ._1();
     }
 
     private ParserInterface limited() {

@@ -178,6 +178,48 @@ class MisleadingStatementsTest {
         assertEquals("3", show("SELECT string(${cap} \n + 1)"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"workers=4--four", "fixes=true--on", "enabled=yes", "vector=1", "planMemory=-1"})
+    void aBadValueIsRefusedAndNotSet(String assignment) {
+        String name = "spark.hypercube." + assignment.split("=")[0];
+        assertRefused(ErrorCode.BAD_OPTION, name + " must be", () -> session.sql("SET spark.hypercube." + assignment));
+        assertEquals("unset", session.conf().get(name, "unset"));
+    }
+
+    @Test
+    void explainAnalyzeTakesParameters() {
+        session.sql("CREATE OR REPLACE TABLE nine AS FROM range(9)");
+        String query = "SELECT * FROM nine WHERE id < 2-%s AND length(%s) = 7";
+        Map<String, Object> named = Map.of("n", -3, "text", "'${day}");
+        for (var explained : List.of(
+                session.sql("EXPLAIN ANALYZE " + query.formatted(":n", ":text"), named),
+                session.sql("EXPLAIN ANALYZE SINCE VERSION 0 " + query.formatted(":n", ":text"), named),
+                session.sql("EXPLAIN ANALYZE " + query.formatted("?", "?"), new Object[] {-3, "'${day}"}))) {
+            String report = explained.first().getAs("report");
+            assertTrue(report.matches("(?s).*\"result_rows\"\\s*:\\s*5\\b.*"), report);
+        }
+    }
+
+    @Test
+    void aChangeMayComputeItsTablesName() {
+        session.sql("DECLARE suffix = '2'");
+        for (String change : List.of(
+                "CREATE TABLE %s (id BIGINT)",
+                "CREATE OR REPLACE TABLE %s AS FROM range(3)",
+                "INSERT INTO %s VALUES (10)",
+                "WITH w AS (SELECT 100) INSERT INTO %s SELECT * FROM w",
+                "DELETE FROM %s WHERE id = 1",
+                "UPDATE %s t SET id = 3 WHERE t.id = 2",
+                "MERGE INTO %s t USING (SELECT 1000 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
+                "CREATE VIEW IDENTIFIER('v' || '2') AS SELECT sum(id) AS total FROM z2")) {
+            session.sql(change.formatted("IDENTIFIER('z' || suffix)"));
+        }
+        assertEquals(1113, session.table("v2").first().getLong(0));
+        session.sql("DROP VIEW IDENTIFIER('v' || suffix)");
+        session.sql("DROP TABLE IDENTIFIER('z' || suffix)");
+        assertEquals(List.of(), session.sql("SHOW TABLES LIKE 'z2|v2'").collectAsList());
+    }
+
     @Test
     void aParameterHoldsNoVariableThoughItsStatementIsParsedAgain() {
         session.sql("SET day = MON");

@@ -8,7 +8,6 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.foreign.ForeignTables;
-import hypercube.testing.KnownIssue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,13 +73,21 @@ class StoredViewPlansTest {
         assertEquals(ErrorCode.TABLE_CHANGED, CodedFailure.of(failure).code());
     }
 
-    @Test
-    @KnownIssue(name = "since-over-replaced-view", failsWith = "build it again")
-    void sinceFollowsANewDefinition() {
-        define("listed", "SELECT id FROM pay");
-        session.table("listed").createOrReplaceTempView("hunt");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM pay       | FROM listed
+            SELECT max(1) AS id      | FROM listed
+            SELECT id FROM pay       | FROM relisted
+            SELECT id FROM pay       | WITH w AS (FROM listed) SELECT DISTINCT id FROM w a JOIN w b USING (id)
+            """)
+    void sinceFollowsANewDefinition(String earlier, String query) {
+        define("listed", earlier);
+        define("relisted", "FROM listed");
+        session.sql(query).createOrReplaceTempView("hunt");
         define("listed", "SELECT dst AS id FROM pay");
         assertEquals("5", assertDoesNotThrow(() -> firstColumn("SINCE VERSION 1 FROM hunt")));
+        assertEquals("5", firstColumn("FROM since(TABLE(hunt), 1)"));
+        assertEquals("5", firstColumn("WITH h AS (FROM hunt) FROM since(TABLE(h), 1)"));
     }
 
     @Test
@@ -115,7 +122,6 @@ class StoredViewPlansTest {
     }
 
     @Test
-    @KnownIssue(name = "random-with-in-view", failsWith = "IndexOutOfBoundsException")
     void aViewWithARandomWithClauseIsReadTwice() {
         define(
                 "drawn",

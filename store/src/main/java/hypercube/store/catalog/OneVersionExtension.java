@@ -38,6 +38,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         extensions.injectHintResolutionRule(session -> new HiddenColumnRules.RefuseAssignments());
         extensions.injectResolutionRule(session -> new HiddenColumnRules.RewriteAtOnce());
         extensions.injectPostHocResolutionRule(session -> new FileSearchRule());
+        extensions.injectPostHocResolutionRule(session -> new RefreshViewsForSince());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
     }

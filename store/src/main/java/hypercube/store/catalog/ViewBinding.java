@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -83,15 +84,38 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
         var view = (SubqueryAlias) plan;
         VersionCatalog catalog = VersionCatalog.of(SparkSession.active());
         LoadVersion version = queryVersion.apply(catalog);
-        if (view.identifier().qualifier().apply(1).equals(Long.toString(version.number()))) {
+        if (isOf(view, version)) {
             return view.child();
         }
+        return definitionOf(view, catalog, version)
+                .map(fresh -> following(view, fresh))
+                .orElseThrow(() -> changed(view.alias(), version));
+    }
+
+    /** For use during analysis. The view keeps a mark, and is bound later like any other. */
+    static LogicalPlan refreshed(LogicalPlan plan) {
+        var view = (SubqueryAlias) plan;
+        VersionCatalog catalog = VersionCatalog.of(SparkSession.active());
+        LoadVersion version = catalog.version().orElseThrow();
+        if (isOf(view, version) || asksSince(view)) {
+            return view;
+        }
+        return new ViewBinding(view, any -> version)
+                .definitionOf(view, catalog, version)
+                .map(fresh -> StandIn.of(view, withNewColumnIds(fresh)))
+                .orElse(view);
+    }
+
+    private static boolean isOf(SubqueryAlias view, LoadVersion version) {
+        return view.identifier().qualifier().apply(1).equals(Long.toString(version.number()));
+    }
+
+    /** Empty if the view is gone, or has other columns. */
+    private Optional<LogicalPlan> definitionOf(SubqueryAlias view, VersionCatalog catalog, LoadVersion version) {
         return catalog.table(version, view.alias())
                 .map(found ->
                         definitions.computeIfAbsent(found.name(), name -> analyse(TableName.parse(name), version)))
-                .filter(fresh -> DataType$.MODULE$.equalsIgnoreCompatibleNullability(fresh.schema(), view.schema()))
-                .map(fresh -> following(view, fresh))
-                .orElseThrow(() -> changed(view.alias(), version));
+                .filter(fresh -> DataType$.MODULE$.equalsIgnoreCompatibleNullability(fresh.schema(), view.schema()));
     }
 
     static CodedException changed(String name, LoadVersion version) {
