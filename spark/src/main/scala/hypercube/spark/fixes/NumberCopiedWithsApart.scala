@@ -3,7 +3,6 @@ package hypercube.spark.fixes
 import scala.collection.mutable
 
 import hypercube.spark.rules.PlanInputs.mapBelow
-import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CTE
