@@ -7,6 +7,7 @@
 **Cause.** Spark casts each offset to the key's type, and adds it in that type. In a join, `key - 1` is a DOUBLE.
 
 **Fix.** `MatchRangeOffsetsToKey` refuses both guesses of a unit, as Spark does for a DOUBLE key. Nothing tells whether a number counts seconds or days. It makes a FLOAT key a DOUBLE unless all the offsets are FLOATs.
+We first read the offset as a DOUBLE too, exactly as a join does. A stored 1.1 then lay beyond `1.1 FOLLOWING` from 0, and four statements of Spark's `window_part2.sql` failed. So the offset is still rounded as the keys were.
 
 **Test.** `FractionalFramesTest.aUnitOfTimeIsNotGuessed`, and `theKeyMayBeAFloat`, which compares each frame with a join.
 

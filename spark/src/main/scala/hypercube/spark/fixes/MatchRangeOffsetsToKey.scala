@@ -46,9 +46,9 @@ private object MatchRangeOffsetsToKey extends Rule[LogicalPlan] {
     throw new AnalysisException(s"[UNCLEAR_RANGE] $mismatch, but a number has no unit of time. $advice", line = None) {}
   }
 
+  /** The offset is rounded to a FLOAT first, as the keys were, so that a stored 1.1 lies within 1.1 of 0. */
   private def widened(bound: Expression): Expression = bound match {
     case _: SpecialFrameBoundary => bound
-    case CastToKey(cast) => asDouble(cast.child)
     case _ => asDouble(bound)
   }
 
