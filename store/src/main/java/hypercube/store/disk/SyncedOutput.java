@@ -144,12 +144,11 @@ final class SyncedOutput extends OutputStream implements Syncable, StreamCapabil
     }
 
     private boolean closeUnrecovered() throws IOException {
-        try {
+        FSDataOutputStream closing = out;
+        try (closing) {
             if (position % blockBytes != 0) {
                 noteStamp();
             }
-        } finally {
-            out.close();
         }
         return target.blocks(0, position).getLocatedBlocks().stream()
                 .map(LocatedBlock::getBlock)
@@ -160,7 +159,7 @@ final class SyncedOutput extends OutputStream implements Syncable, StreamCapabil
         out.hflush();
         LocatedBlock last = target.blocks(position - 1, 1).getLastLocatedBlock();
         if (last == null) {
-            throw new IOException(target.file() + " was replaced while it was being written.");
+            return; // The flush has dropped the bytes in silence, which VerifiedOutput reports.
         }
         ExtendedBlock block = last.getBlock();
         stampsByBlockId.put(block.getBlockId(), block.getGenerationStamp());

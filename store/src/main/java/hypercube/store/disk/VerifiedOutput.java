@@ -1,6 +1,7 @@
 package hypercube.store.disk;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -26,7 +27,16 @@ public final class VerifiedOutput extends FSDataOutputStream {
 
     @Override
     public void close() throws IOException {
-        super.close();
+        try {
+            super.close();
+        } catch (ClosedChannelException unexplained) {
+            requireEveryByte();
+            throw unexplained;
+        }
+        requireEveryByte();
+    }
+
+    private void requireEveryByte() throws IOException {
         long length = verified ? getPos() : disk.getFileStatus(file).getLen();
         if (length != getPos()) {
             throw new IOException("%s has %,d bytes, but %,d were written to it".formatted(file, length, getPos()));
