@@ -21,7 +21,7 @@ Two wrong pieces of advice are gone as well, since consent now has consequences.
 - After one cut link, a restarted coordinator advised giving up a healthy leader. It now asks whom the others reach, says to mend the link, and accepts no loss.
 - If a survivor's disk was empty, the command said that the cluster was starting, which it never did. Only disks with data now count towards the majority that may accept a loss.
 
-**Test.** `AcceptedLossesTest`, two cases of `MissingJournalsTest`, and `ConfirmingNameNodeTest.aLeaderGivesNoBlockANumberThatALostPartOfTheLogMayHaveUsed`.
+**Test.** `GivenUpCoordinator` in `cluster_test.py`, `AcceptedLossesTest`, two cases of `MissingJournalsTest`, and `ConfirmingNameNodeTest.aLeaderGivesNoBlockANumberThatALostPartOfTheLogMayHaveUsed`.
 The cut link and the empty survivor were not run on a real cluster.
 
 **Cost.** One more request between coordinators at each look at a journal, and one more journalled change at a takeover. The folders that are set aside stay until the operator deletes them.

@@ -157,6 +157,35 @@ class OldDisksAndSilence(OnACluster):
         self.cluster.up()
 
 
+class GivenUpCoordinator(OnACluster):
+    def test_it_returns_with_its_disk_and_takes_no_later_load_back(self) -> None:
+        """m1 has a load that the others gave up, and has seen more leaders, so its log looks the most advanced."""
+        self.cluster.run("down")
+        old = {machine: self.cluster.copy_disk(machine) for machine in ("m2", "m3")}
+        self.cluster.up()
+        with self.cluster.session() as spark:
+            del self.cluster.versions[self.cluster.append(spark)]
+        leader = self.cluster.processes(role="namenode", leader=True)
+        self.cluster.send(signal.SIGKILL, leader)
+        self.cluster.wait_until(
+            lambda: any(one["pid"] != leader[0]["pid"] for one in self.cluster.processes(role="namenode", leader=True))
+        )
+        self.cluster.run("down")
+
+        for machine, disk in old.items():
+            self.cluster.replace_disk(machine, by=disk)
+        for machine in ("m2", "m3", "m4"):
+            self.cluster.run("start", machine)
+        self.cluster.wait_until(lambda: str(self.cluster.run("status")["problems"]).count("accept-loss") == 2)
+        self.assertEqual(["m1"], self.cluster.run("accept-loss")["lost"])
+        self.load_and_read()
+        self.cluster.run("down")
+
+        self.cluster.up()
+        self.read()
+        self.assertEqual(1, len(list(self.cluster.disk("m1").glob("journal.given-up-*"))))
+
+
 class FullRestarts(OnACluster):
     def test_files_that_a_power_loss_has_torn_are_replaced(self):
         """These are the files that ZooKeeper and HDFS leave unsynced."""
