@@ -17,6 +17,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
 - [`backup` copied damage, and `restore` reported a restore that it had not made](bug-backup-and-restore-pass-over-damage.md)
 - [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
+- [A bad value in SET blocked the session](bug-bad-setting-blocks-session.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
 - [`reverse` read a BINARY as text](bug-binary-reversed-as-text.md)
 - [A cell's blocks were joined while another task read them](bug-blocks-joined-under-a-reader.md)
@@ -53,6 +54,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A colon in a result's name failed its query at a URL](bug-colon-in-result-name.md)
 - [A comment became a part of a variable](bug-comment-becomes-part-of-variable.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
+- [A change to a table with a computed name was forbidden](bug-computed-name-is-forbidden.md)
 - [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
 - [A constant was taken for the key of a grouping](bug-constant-taken-for-a-key.md)
 - [A constant that came through an equality escaped the bounds](bug-constant-through-an-equality.md)
@@ -66,6 +68,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`CREATE` dropped lengths and a default collation in silence](bug-create-drops-lengths-and-collation.md)
 - [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
 - [Appends merged folders, and stored amounts as text](bug-csv-appends-change-values.md)
+- [A bank's preamble was refused for its balance](bug-csv-balance-in-preamble-refused.md)
+- [Amounts with a dash and short dates became text](bug-csv-dashes-and-short-dates.md)
+- [A doubled carriage return added NULL rows](bug-csv-doubled-carriage-return.md)
 - [The first rows of a CSV file were taken for its title or its header](bug-csv-first-rows-lost.md)
 - [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
 - [A row of identifiers, and a table of dates, were left out](bug-csv-identifiers-and-dated-rows-lost.md)
@@ -73,6 +78,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One file's notation changed another's amounts and dates](bug-csv-notation-crosses-files.md)
 - [Plain CSV files were refused](bug-csv-plain-files-refused.md)
 - [Two stray quotes swallowed the rows between them](bug-csv-quotes-misread.md)
+- [Round totals and rows of means loaded as rows](bug-csv-round-totals-and-means.md)
+- [R's row names shifted every column](bug-csv-row-names-shifted-columns.md)
 - [A database shell's lines became rows, and more amounts and dates became text](bug-csv-shell-output-and-spellings.md)
 - [The option that a refusal named dropped payments](bug-csv-skip-drops-payments.md)
 - [Totals on top, above a footnote or in another language loaded as rows](bug-csv-totals-elsewhere-loaded.md)
@@ -97,7 +104,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
+- [An array that was computed from a `sequence` had no bound](bug-derived-array-has-no-bound.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
+- [A table with the columns sira and sıra could not be read](bug-dotless-i-columns.md)
 - [`cluster down` failed although every process had gone](bug-down-waits-for-a-stranger.md)
 - [A drained machine kept a damaged copy from being replaced](bug-drained-machine-blocks-repair.md)
 - [Removing drained workers left blocks with one copy](bug-drained-machines-count-again.md)
@@ -110,7 +119,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Some errors in a group that a join drops were not left to Spark](bug-errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](bug-estimate-told-to-nobody.md)
 - [A join over EXCEPT ALL was told a bound of 10^15](bug-except-all-has-no-bound.md)
+- [EXPLAIN ANALYZE with a parameter was a syntax error](bug-explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](bug-explain-carries-out-statement.md)
+- [`explain` left out the blocks that run as probes](bug-explain-omits-probed-blocks.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](bug-failed-pass-fetches-again.md)
 - [After a failover, a half-written copy was never replaced](bug-failover-forgets-a-copy.md)
 - [After a failover, a result held the files of two runs](bug-failover-mixes-two-runs.md)
@@ -121,22 +132,28 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An aggregate failed on a row that its FILTER drops](bug-filter-does-not-guard-aggregate.md)
 - [A filter failed over a table with wide decimals](bug-filter-fails-over-decimal-arrays.md)
 - [A filter took rows out of a collated partition](bug-filter-splits-collated-partition.md)
+- [A FILTER with a subquery did not guard its aggregate](bug-filter-with-subquery-does-not-guard.md)
 - [Under a covering query, a scan reported too few filtered rows](bug-filtered-rows-under-a-cover.md)
 - [A join read rows that had been deleted from a Delta table](bug-filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
 - [A query's first estimate covered only some of its joins](bug-first-estimate.md)
 - [Wrong answers that later releases of Spark have fixed](bug-fixed-in-later-sparks.md)
 - [93 queries waited for ever for covering queries that nobody ran](bug-followed-cover-never-ends.md)
+- [On another site's HDFS, a deposed NameNode hid loads and input](bug-foreign-hdfs-deposed-namenode.md)
 - [`expire` deleted versions that it was told to keep](bug-fraction-cut-to-whole-number.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
 - [A disk that had been full left a NameNode without images](bug-full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
+- [A coordinator that had been given up stopped the cluster when it returned](bug-given-up-coordinator-returns.md)
+- [Giving up an old manifest broke a live table's statements](bug-given-up-old-manifest.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
+- [Half a line of the audit log spoilt the next](bug-half-an-audit-line.md)
 - [With three storage machines, a half-written copy was never replaced](bug-half-written-copy-never-replaced.md)
 - [A join that only had to wait was refused with `DISK_FULL`](bug-half-written-tiles-count-twice.md)
 - [The size of a cell's hash table overflowed at 2^29 keys](bug-hash-table-overflow.md)
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](bug-hdfs-believes-strangers.md)
+- [A secure cluster's HDFS sent its passwords, and all rows, in the clear](bug-hdfs-password-in-the-clear.md)
 - [A heap that had room could be reported as full](bug-heap-with-room-looks-full.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
@@ -145,6 +162,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [IN (subquery) was false where it should be NULL](bug-in-subquery-loses-null.md)
 - [A night did not pin an incremental read of Iceberg](bug-incremental-read-not-pinned.md)
 - [One flipped bit in an input's footer loaded the wrong number of rows](bug-input-footer-miscounts-rows.md)
+- [A secure cluster's own traffic was not encrypted](bug-internal-traffic-in-the-clear.md)
 - [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
@@ -177,12 +195,16 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A lost manifest was taken for the end of the history](bug-lost-manifest.md)
 - [A change of master during a release stranded executors, and queries hung](bug-lost-release-strands-executors.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
+- [A comparison with text that is not UTF-8 missed its rows](bug-malformed-literal-skips-rows.md)
+- [A table of 124,000 files took no more rows](bug-many-files-refused.md)
 - [A join's RDD had no reserve after a typed `map`](bug-mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
+- [A MERGE dropped the column that it was told to add](bug-merge-evolution-ignored.md)
 - [The migration recorded a damaged copy's checksum for good](bug-migration-trusts-one-copy.md)
 - [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
+- [An acknowledged NULL inside a struct became 0](bug-nested-not-null.md)
 - [A correlated subquery confused spellings within nested values](bug-nested-outer-spellings.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
@@ -200,6 +222,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A resumed night swept away another command's draft, which was then published in part](bug-night-sweeps-live-draft.md)
 - [A night's pin on its version lapsed after a day](bug-nights-pin-lapses.md)
 - [A layout could be too large to build again after one loss](bug-no-room-to-rebuild.md)
+- [Without ANSI mode, NULL IN an empty list was sometimes NULL](bug-null-in-empty-list.md)
 - [A NULL index read an array's last element](bug-null-index-reads-last-element.md)
 - [An old backup that was restored under a running process gained no checksums](bug-old-backup-never-sealed.md)
 - [A flipped bit in the statistics of a file without checksums lost rows](bug-old-statistics-skip-rows.md)
@@ -220,6 +243,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Spark's pages took up to twice the heap that it counted](bug-pages-take-more-than-counted.md)
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
 - [A parameter's text was read as a variable](bug-parameter-read-as-variable.md)
+- [An append of Parquet files merged two folders](bug-parquet-append-merged-folders.md)
 - [Durations in different units were mixed in one column](bug-parquet-durations-mix-units.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
@@ -244,12 +268,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
+- [A WITH with rand() lost columns that were still read](bug-random-with-loses-columns.md)
 - [A frame of months or days had the wrong rows](bug-range-frame-never-moves-back.md)
 - [A RANGE offset was rounded to the type of the key](bug-range-offset-rounded.md)
+- [A RANGE offset lost its unit, or was added as a FLOAT](bug-range-offset-takes-keys-type.md)
 - [The parts of `randomSplit` over a join's RDD could overlap](bug-rdd-random-split-overlaps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
 - [A block that was closed by a recovery did not survive a loss of power](bug-recovered-close-is-not-synced.md)
+- [On another site's HDFS, a block that a recovery closed was not synced](bug-recovered-close-on-another-hdfs.md)
 - [A reduced query got a bound in place of its exact estimate](bug-reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
@@ -265,6 +292,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
 - [A stock client's request hung at a gateway that was cut off from the cluster](bug-request-hangs-at-cut-off-gateway.md)
 - [A request could spin for ever before it had become a query](bug-request-plans-without-a-limit.md)
+- [A program that read a join's RDD again shuffled its rows again](bug-rereading-outgrows-estimate.md)
 - [A reduced query ran a second time behind its estimate](bug-rerun-outgrows-estimate.md)
 - [A data file that was put back was not verified again](bug-restored-file-not-verified.md)
 - [A result was deleted as another's drafts](bug-result-deleted-as-drafts.md)
@@ -278,6 +306,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](bug-rollup-totals.md)
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
+- [A DELETE overwrote a column in the rows that it kept](bug-row-operation-column-overwritten.md)
 - [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
@@ -298,6 +327,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
 - [`since` over a remembered stored view gave all tuples](bug-since-over-remembered-view.md)
+- [since refused a DataFrame over a replaced view](bug-since-over-replaced-view.md)
 - [A machine that was suspected and then lost could fail a single cell's query](bug-single-cell-exhausted.md)
 - [A full join had a single cell fetch its input twice](bug-single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](bug-sketches-pass-the-result-limit.md)
@@ -355,6 +385,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A cluster was called whole just after a machine had left `storage`](bug-whole-before-retired-storage-is-missed.md)
 - [A cluster was called whole between two tries to copy a block](bug-whole-between-two-tries.md)
 - [A cluster was called whole while a retired machine had the only copies](bug-whole-while-copies-are-gone.md)
+- [A cluster was whole although a copy was known to be damaged, or had lost a file](bug-whole-with-a-bad-copy.md)
 - [A table of long texts was broadcast](bug-wide-rows-are-copied.md)
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)
@@ -408,7 +439,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Does a gateway leak?](gateway-memory.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
-- [Two bugs around HDFS that stay open](hdfs-bugs-left-open.md)
+- [What stays open around HDFS](hdfs-bugs-left-open.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
@@ -455,6 +486,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Requests that the stock client sends twice](requests-sent-twice.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
+- [The rows that have a figure of their own](rows-outside-the-estimate.md)
 - [A budget for each key's searches](search-budget.md)
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
 - [The work that was set aside](set-aside.md)
