@@ -63,7 +63,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         Map<String, Expression> parameters = SessionParameters.of(session, sql);
         return parameters.isEmpty() || CALL.matcher(sql).lookingAt()
                 ? statement(sql, limited()::parsePlan)
-                : parsePlanWithParameters(sql, new NamedParameterContext(parameters));
+                : statement(sql, text -> limited().parsePlan(substituted(text, new NamedParameterContext(parameters))));
     }
 
     /** Spark would print a call's arguments into its text, queries and files' bytes among them, and parse it again. */

@@ -6,6 +6,7 @@ import hypercube.gateway.query.HostExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.spark.fixes.TextParameters;
 import hypercube.spark.foreign.ForeignTablesExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
@@ -31,6 +32,7 @@ public final class GuestDriver {
         new ForeignTablesExtension().apply(extensions);
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
+        TextParameters.install(extensions);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
@@ -50,6 +52,10 @@ public final class GuestDriver {
                 settings.setConfString(name, value);
             }
         });
+    }
+
+    static synchronized boolean serves(SparkSession session) {
+        return served.get() == session.sparkContext();
     }
 
     /** A store cannot lie in an object store, as the warehouse may. */

@@ -1,12 +1,11 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.spark.fixes.PastedParameter;
 import java.util.HashMap;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.types.DataTypes;
 import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -25,7 +24,7 @@ final class SessionParameters {
                         if (key.startsWith(SessionSettingsGuard.PARAMETER)) {
                             values.put(
                                     key.substring(SessionSettingsGuard.PARAMETER.length()),
-                                    Literal.create(value, DataTypes.StringType));
+                                    PastedParameter.untyped(value));
                         }
                     });
         }

@@ -10,8 +10,8 @@ import org.apache.spark.sql.types._
  * A parameter whose text means the same wherever Spark pastes it. Spark's own text for -1 starts a comment after a minus,
  * and its text for a timestamp is a local time, which is ambiguous when the clocks go back.
  */
-final class PastedParameter private (literal: Literal) extends Literal(literal.value, literal.dataType) {
-  override def sql: String = s" ${PastedParameter.textOf(value, dataType)} "
+final class PastedParameter private (literal: Literal, mark: String) extends Literal(literal.value, literal.dataType) {
+  override def sql: String = s" $mark${PastedParameter.textOf(value, dataType)} "
 }
 
 /** For a parser to call, since no extension sees a statement's parameters. */
@@ -22,8 +22,11 @@ object PastedParameter {
     case HybridParameterContext(values, names) => HybridParameterContext(values.map(of), names)
   }
 
+  /** A text that [[TextParameters]] converts where it meets a number. */
+  def untyped(text: String): Literal = new PastedParameter(Literal(text), TextParameters.Mark)
+
   private def of(value: Expression): Expression = value match {
-    case literal: Literal => new PastedParameter(literal)
+    case literal: Literal => new PastedParameter(literal, "")
     case other => other
   }
 

@@ -1,0 +1,174 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.client.SessionFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A {@code --param} keeps its digits where it meets a number, and stays text elsewhere. */
+class TextParametersTest {
+    private static final Map<String, String> PARAMETERS = Map.of(
+            "acct", "12345678901234567890",
+            "big", "9007199254740993",
+            "f", "0.1",
+            "half", "1.5",
+            "one", "01",
+            "empty", "",
+            "huge", "1e50",
+            "typo", "12345678901234567890d",
+            "fine", "1." + "0".repeat(40) + "1");
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession engine;
+
+    private final SparkSession session = engine.newSession();
+
+    @BeforeAll
+    static void start() {
+        engine = SessionFactory.embedded(home);
+    }
+
+    @BeforeEach
+    void fill() {
+        PARAMETERS.forEach((name, value) -> session.conf().set(SessionSettingsGuard.PARAMETER + name, value));
+        session.sql("""
+                CREATE TEMP VIEW t AS FROM VALUES
+                  (1, 12345678901234567890, 9007199254740993, 0.1F, '01'),
+                  (2, 12345678901234567891, 9007199254740992, 0.2F, '1') AS v(id, acct, big, f, code)""");
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.stop();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            acct = :acct
+            '😀😀' <> code AND :acct <=> acct
+            acct IN (:acct, :one, 5, '7', NULL)
+            acct BETWEEN :one AND :acct
+            CASE acct WHEN :acct THEN true END
+            acct = CASE WHEN id > 0 THEN :acct ELSE acct END
+            acct = CASE WHEN id > 0 THEN :acct ELSE :one END
+            acct = if(id > 0, :acct, :one)
+            acct = coalesce(nullif(:acct, ''), acct)
+            id = 1 AND acct = coalesce(nullif(:empty, ''), acct)
+            acct = trim(:acct)
+            acct = least(acct, :acct)
+            nullif(acct, :acct) IS NULL
+            acct - :acct = 0
+            acct + 1 = :acct + 1
+            acct + 1 = :acct + :one
+            -acct = -:acct
+            mod(acct, :acct) = 0
+            (acct + 0, 1) IN ((:acct, 1), (:one, 2))
+            array_contains(array(:acct, :one), acct)
+            array_contains(array(acct), :acct)
+            exists(array(acct), a -> a = :acct)
+            :acct IN (SELECT acct FROM t u WHERE u.id = t.id)
+            id IN (SELECT id FROM t GROUP BY id HAVING max(acct) = :acct)
+            id IN (SELECT max(id) FROM t GROUP BY acct - :acct HAVING acct - :acct = 0)
+            id IN (SELECT id FROM t ORDER BY acct = :acct DESC, id DESC LIMIT CAST(:one + 0 AS INT))
+            id IN (SELECT id FROM (SELECT id, max(acct) OVER (ORDER BY id) - :acct AS d FROM t) WHERE d = 0)
+            EXISTS (SELECT 1 WHERE acct = :acct)
+            big = :big
+            big - :big = 0
+            f = :f
+            f IN (:f, :half)
+            -f BETWEEN -:f AND :f
+            id < :half
+            id * :half = 1.5
+            id IN (:one)
+            id = 1 AND acct < :huge AND f < :huge
+            code = :one
+            code = coalesce(:one, :half)
+            id = 1 AND :one <> '1' AND :one || 'x' = '01x'
+            """)
+    void onlyTheFirstRowMatches(String condition) {
+        for (boolean ansi : List.of(true, false)) {
+            session.conf().set("spark.sql.ansi.enabled", ansi);
+            assertEquals("1", column("SELECT id FROM t WHERE " + condition), condition + ", ANSI " + ansi);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            SELECT id + :one FROM t GROUP BY ALL ORDER BY id + :one                                # 2 3
+            SELECT DISTINCT id + :one FROM t ORDER BY 1                                            # 2 3
+            SELECT count(*) FROM t GROUP BY ROLLUP (id) HAVING sum(id) > :half + 1                 # 2
+            SELECT count(*) FROM t GROUP BY ROLLUP (id) HAVING sum(id * :one) > 2                  # 2
+            SELECT count(*) FROM t GROUP BY ROLLUP (id) HAVING max(acct - :acct) = 0               # 1
+            SELECT sum(id) FROM t GROUP BY id ORDER BY sum(id * -:one)                             # 2 1
+            SELECT count(*) FILTER (WHERE acct = :acct) + :one FROM t                              # 2
+            SELECT rank() OVER (ORDER BY id * :one) + :one FROM t                                  # 2 3
+            SELECT count(*) OVER (ORDER BY id RANGE :half PRECEDING) FROM t                        # 1 2
+            SELECT count(*) OVER w FROM t WINDOW w AS (PARTITION BY acct = :acct)                  # 1 1
+            SELECT b FROM (SELECT acct AS a, a = :acct AS b FROM t)                                # true false
+            SELECT explode(array(:one, :half))                                                     # 01 1.5
+            SELECT e FROM t LATERAL VIEW explode(array(acct, :acct)) AS e WHERE e <> acct          # 12345678901234567890
+            VALUES (:one + 1), (coalesce(:one, 0))                                                 # 2 1
+            FROM range(:one + 1)                                                                   # 0 1
+            SELECT id FROM IDENTIFIER(if(:one = 1, 't', :empty))                                   # 1 2
+            WITH c AS (SELECT id FROM t WHERE acct = :acct) FROM c                                 # 1
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < :half) FROM r # 1 2
+            SELECT a FROM (SELECT id, acct FROM t) PIVOT (max(acct - :acct) FOR id IN (2 a))       # 1
+            FROM t |> WHERE acct = :acct |> SELECT id + :one                                       # 2
+            SELECT DATE '2026-01-01' + INTERVAL :one DAY + CAST(:one + 1 AS INT)                   # 2026-01-04
+            BEGIN IF :one + 1 = 2 THEN SELECT id FROM t WHERE acct = :acct; END IF; END            # 1
+            """)
+    void itMayStandInAnyClause(String sql, String expected) {
+        assertEquals(expected, column(sql));
+    }
+
+    @Test
+    void aChangeSparesTheNeighbouringAccount() {
+        session.sql("CREATE TABLE accounts AS FROM t");
+        session.sql("UPDATE accounts SET id = id + 10 WHERE acct = :acct");
+        session.sql("MERGE INTO accounts USING (SELECT 1) ON acct = :acct WHEN MATCHED THEN UPDATE SET id = id + :one");
+        assertEquals("2 12", column("SELECT id FROM accounts ORDER BY id"));
+        session.sql("DELETE FROM accounts WHERE acct = :acct");
+        assertEquals("2", column("SELECT id FROM accounts"));
+    }
+
+    @Test
+    void aViewKeepsTheMeaningOfItsParameter() {
+        session.sql("CREATE TEMP VIEW chosen AS SELECT id FROM t WHERE acct = :acct");
+        session.sql("CREATE TABLE viewed AS FROM t");
+        session.sql("CREATE VIEW stored AS SELECT id FROM viewed WHERE acct = :acct");
+        session.sql("CREATE TEMPORARY FUNCTION is_chosen(a DECIMAL(20)) RETURN a = :acct");
+        PARAMETERS.keySet().forEach(name -> session.conf().unset(SessionSettingsGuard.PARAMETER + name));
+        assertEquals("1", column("FROM chosen"));
+        assertEquals("1", column("FROM stored"));
+        assertEquals("1", column("SELECT id FROM t WHERE is_chosen(acct)"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"typo, CAST_INVALID_INPUT", "fine, more than 38 digits"})
+    void whatIsNoExactNumberIsRefused(String name, String reason) {
+        var refusal = assertThrows(Exception.class, () -> column("SELECT id FROM t WHERE acct = :" + name));
+        assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
+    }
+
+    private String column(String sql) {
+        return session.sql(sql).collectAsList().stream()
+                .map(row -> "" + row.get(0))
+                .collect(Collectors.joining(" "));
+    }
+}

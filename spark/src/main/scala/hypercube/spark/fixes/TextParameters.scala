@@ -1,0 +1,83 @@
+package hypercube.spark.fixes
+
+import java.util.IdentityHashMap
+
+import scala.util.matching.Regex
+
+import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.types.{DataType, ObjectType, StringType}
+
+/**
+ * Converts a `--param` that meets a number, before Spark would round both to doubles.
+ *
+ * Such a parameter is pasted into the statement as a string. A comment before it tells it from a string that the user
+ * wrote, also when the text is parsed again as a view.
+ */
+object TextParameters {
+  private[fixes] val Mark: String = "/* parameter */"
+
+  def install(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectHintResolutionRule(_ => Defer)
+    extensions.injectResolutionRule(_ => Convert)
+  }
+
+  /**
+   * Keeps Spark's coercion away from its parent until the types of all the operands are known. Spark resolves the subquery of
+   * an IN only after its values, so there this is resolved, but has a type that nothing converts to.
+   */
+  private final case class Deferred(child: Expression, awaitsSubquery: Boolean)
+      extends UnaryExpression
+      with Unevaluable {
+    override lazy val resolved: Boolean = awaitsSubquery && child.resolved
+    override def dataType: DataType = if (awaitsSubquery) ObjectType(getClass) else child.dataType
+    override def sql: String = child.sql
+    override protected def withNewChildInternal(other: Expression): Deferred = copy(other)
+  }
+
+  private object Defer extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      val places = new IdentityHashMap[String, Set[Int]]
+      def isParameter(value: Expression): Boolean = PartialFunction.cond(value) { case Literal(_, _: StringType) =>
+        value.origin.sqlText.zip(value.origin.startIndex).exists { case (sql, start) =>
+          places.computeIfAbsent(sql, markedPlaces(_)).contains(start)
+        }
+      }
+      def mayBeItsText(operand: Expression): Boolean = operand match {
+        case _: Deferred | _: BinaryArithmetic => false
+        case _ => operand.exists(isParameter)
+      }
+      plan.resolveOperatorsUp { case node =>
+        node.transformExpressionsUp {
+          case parent @ MixedOperands(operands) if operands.all.exists(mayBeItsText) && !parent.resolved =>
+            parent.mapChildren(child =>
+              if (mayBeItsText(child)) Deferred(child, parent.isInstanceOf[InSubquery]) else child)
+        }
+      }
+    }
+
+    /** In code points, as the parser counts. */
+    private def markedPlaces(sql: String): Set[Int] =
+      Regex.quote(Mark).r.findAllMatchIn(sql).map(mark => sql.codePointCount(0, mark.end)).toSet
+  }
+
+  private object Convert extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
+      case node if !node.resolved =>
+        node.transformExpressionsUp {
+          case parent if parent.children.exists(_.isInstanceOf[Deferred]) =>
+            parent.mapChildren(released) match {
+              case ready @ MixedOperands(operands) if ready.childrenResolved => operands.convertedIn(ready)
+              case _ => parent
+            }
+        }
+    }
+
+    private def released(operand: Expression): Expression = operand match {
+      case Deferred(child, _) => child
+      case _ => operand
+    }
+  }
+}
