@@ -71,7 +71,7 @@ def night(
     arguments = {
         "queries": json.dumps(texts),
         "out": place if urlsplit(place).scheme else str(Path(place).resolve()),
-        "options": json.dumps({"deadline": deadline, "parallel": parallel, "settings": {}}),
+        "options": json.dumps({"deadline": deadline, "parallel": parallel}),
     }
     call = "CALL night(queries => :queries, out => :out, options => :options)"
     fields = json.loads(spark.sql(call, arguments).collect()[0]["night"])

@@ -213,6 +213,25 @@ def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
     assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
 
 
+def test_a_night_keeps_no_result_of_other_settings(installed: Path, tmp_path: Path) -> None:
+    script = """
+        import hypercube, pyspark.sql
+        def start(settings):
+            builder = pyspark.sql.SparkSession.builder.master("local[2]").config("spark.ui.enabled", "false")
+            return hypercube.configure(builder.config(map=settings)).getOrCreate()
+        def kept(spark):
+            queries = {"param": "SELECT :d AS n", "plain": "SELECT 1 AS n", "variable": "SELECT ${spark.day} AS n"}
+            return [one.name for one in hypercube.night(spark, queries, "out").queries if one.status == "complete"]
+        spark = start({"spark.day": 1, "spark.hypercube.param.d": 1})
+        assert kept(spark) == kept(spark) == ["param", "plain", "variable"]
+        spark.conf.set("spark.sql.ansi.enabled", False)
+        assert kept(spark) == []
+        spark.stop()
+        assert kept(start({"spark.day": 2, "spark.hypercube.param.d": 2})) == ["plain"]
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
+
+
 def test_the_sites_own_statements_keep_their_parameters_and_variables(installed, tmp_path):
     script = """
         import hypercube, pyspark.sql, pytest

@@ -6,6 +6,7 @@ import hypercube.gateway.result.ResultFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * All that decides the answer of a night's query, besides its text. A result that was made in another context is not this
@@ -13,10 +14,17 @@ import java.util.TreeMap;
  *
  * @param load the id of the load that made the version, which tells it from another store's version of that number
  * @param settings those that the command gave
+ * @param definitions gives what else a query's text may take from its session, such as temporary views
  * @param pairwise like {@code reduce}, this changes no answer, and is only recorded
  */
 public record BatchContext(
-        long version, String load, String timeZone, Map<String, String> settings, boolean pairwise, boolean reduce) {
+        long version,
+        String load,
+        String timeZone,
+        Map<String, String> settings,
+        Function<String, Map<String, String>> definitions,
+        boolean pairwise,
+        boolean reduce) {
     /** The version of a night that began on an empty store, and so reads only other tables. */
     public static final long NO_VERSION = 0;
 
@@ -31,6 +39,7 @@ public record BatchContext(
                         && !key.equals(ResultFormat.SETTING)
                         && !(key.startsWith(SessionSettingsGuard.PARAMETER) && sql.contains(":"))
                         && !sql.contains("${"));
+        deciding.putAll(definitions.apply(sql));
         return Json.write(List.of(load, timeZone, deciding));
     }
 }

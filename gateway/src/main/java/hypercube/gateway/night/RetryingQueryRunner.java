@@ -186,7 +186,7 @@ final class RetryingQueryRunner {
             if (!RunIds.isRunOf(task.sql(), contextOf(task), report.path("id").asText()) || !readsVersion(report)) {
                 throw new CodedException(
                         ErrorCode.OUTPUT_EXISTS,
-                        "%s/%s holds the result of another text of the query, or of another version, store, time zone, --since or --set. Remove it, and run the night again."
+                        "%s/%s holds the result of another text of the query, or of another version, store, time zone, --since or --set, or of another parameter, database, variable or temporary view or function. Remove it, and run the night again."
                                 .formatted(out, task.name()));
             }
             copier.add(task.name(), report);

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,13 +24,18 @@ import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DatetimeType;
@@ -61,10 +67,21 @@ final class PlanDigest {
     /** Each analysis numbers columns, CTEs and common expressions anew, so they are hashed in order of appearance. */
     private final Map<Object, Integer> ordinals = new HashMap<>();
 
-    private PlanDigest() {}
+    /** Whether only what is asked counts, and not the rows, the time or the chance that it meets. */
+    private final boolean isOfDefinition;
+
+    private PlanDigest(boolean isOfDefinition) {
+        this.isOfDefinition = isOfDefinition;
+    }
+
+    /** For a DataFrame, what the text is for a query. Tables count by their names, and files by their paths. */
+    static Optional<String> ofDefinition(LogicalPlan plan) {
+        var digest = new PlanDigest(true);
+        return digest.add(plan) ? Optional.of(digest.hasher.hash().toString()) : Optional.empty();
+    }
 
     static Optional<String> of(Dataset<?> query) {
-        var digest = new PlanDigest();
+        var digest = new PlanDigest(false);
         var settings = new TreeMap<>(asJava(query.sparkSession().conf().getAll()));
         settings.keySet().removeIf(key -> !key.startsWith("spark.sql."));
         boolean whole = digest.add(settings.toString())
@@ -97,11 +114,31 @@ final class PlanDigest {
             return addAll(asJava(elements));
         } else if (part instanceof GenericInternalRow row) {
             return addAll(Arrays.asList(row.values()));
+        } else if (isOfDefinition) {
+            return addDefinitionOf(part);
         } else if (part instanceof DataSourceV2Relation scan) {
             String snapshot = scan.table().properties().get(SNAPSHOT);
             return snapshot != null && scan.options().isEmpty() && add(snapshot) && add(scan.output());
         }
         return part instanceof Product node && !varies(node) && addFieldsOf(node);
+    }
+
+    private boolean addDefinitionOf(Object part) {
+        if (part instanceof DataSourceV2Relation scan) {
+            return addAll(List.of(scan.name(), textOf(scan.options()), scan.timeTravelSpec(), scan.output()));
+        } else if (part instanceof LogicalRelation scan && scan.relation() instanceof HadoopFsRelation files) {
+            String paths = files.location().rootPaths().mkString("\n");
+            return addAll(List.of(paths, textOf(asJava(files.options())), scan.output()));
+        } else if (part instanceof View view) {
+            return add(view.child());
+        } else if (part instanceof UnsafeRow row) {
+            return add(row.getBytes());
+        }
+        return part instanceof Product node && addFieldsOf(node);
+    }
+
+    private static String textOf(Map<String, String> options) {
+        return new TreeMap<>(options).toString();
     }
 
     private boolean addFieldsOf(Product node) {

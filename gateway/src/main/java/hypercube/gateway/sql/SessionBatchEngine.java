@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.schedule.BatchTerms;
@@ -49,10 +50,14 @@ final class SessionBatchEngine implements BatchEngine {
     /** The {@code check} procedure ends most endless checks much sooner, but cannot stop a thread wherever it may be. */
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
 
+    /** In a site's driver this may follow the working directory. A store is known by its load instead. */
+    private static final String STORE_ROOT = "spark.sql.catalog." + VersionCatalog.NAME + ".root";
+
     private final ServerContext server;
     private final SparkSession session;
     private final NightSubmission night;
     private final Map<String, String> chosenSettings;
+    private final SessionDefinitions definitions;
     private double cpuSeconds;
 
     SessionBatchEngine(ServerContext server, SparkSession session, NightSubmission night) {
@@ -60,7 +65,8 @@ final class SessionBatchEngine implements BatchEngine {
         this.session = session;
         this.night = night;
         this.chosenSettings = Optional.ofNullable(night.options().settings())
-                .orElse(night.session().settings());
+                .orElse(Maps.filterKeys(night.session().settings(), key -> !key.equals(STORE_ROOT)));
+        this.definitions = new SessionDefinitions(session);
     }
 
     @Override
@@ -93,6 +99,7 @@ final class SessionBatchEngine implements BatchEngine {
                 load,
                 timeZone,
                 chosenSettings,
+                definitions::usedBy,
                 isOff("spark.hypercube.enabled"),
                 !isOff("spark.hypercube.reduce"));
     }

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 class BatchLogTest {
     private static final List<String> BATCH = List.of("ada/ring");
-    private static final BatchContext CONTEXT = new BatchContext(7, "load", "UTC", Map.of(), false, true);
+    private static final BatchContext CONTEXT =
+            new BatchContext(7, "load", "UTC", Map.of(), sql -> Map.of(), false, true);
 
     private final BatchOptions options = BatchOptions.usual();
     private final Instant start = Instant.ofEpochMilli(options.startedEpochMillis());
@@ -124,8 +125,8 @@ class BatchLogTest {
     void aNightOfAnEarlierBuildIsResumedAndItsResultsAreRecognised() throws IOException {
         var earlier = Json.read(
                 IOUtils.resourceToString("/nights/0a49fff8.json", StandardCharsets.UTF_8), BatchSummary.class);
-        var context =
-                new BatchContext(1, earlier.load(), "UTC", Map.of("spark.sql.ansi.enabled", "false"), false, true);
+        var context = new BatchContext(
+                1, earlier.load(), "UTC", Map.of("spark.sql.ansi.enabled", "false"), text -> Map.of(), false, true);
         var resumed =
                 new BatchLog(context, options, () -> start, List.of("ada/bad", "ada/count"), Optional.of(earlier));
 

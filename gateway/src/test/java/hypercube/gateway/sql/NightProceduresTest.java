@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nights by SQL alone, in a driver that has no server. */
@@ -77,6 +78,39 @@ class NightProceduresTest {
         JsonNode log = night(Map.of("q", "SELECT id FROM three WHERE id >= least"), "");
         assertEquals(2, log.at("/queries/0/result_rows").asInt(), log::toString);
         assertEquals(settings, session.conf().getAll());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT LEAST AS n;                 SET VAR least = 2
+            FROM inner_view;                   CREATE OR REPLACE TEMP VIEW inner_view AS SELECT 2 AS n
+            FROM outer_view;                   SET VAR least = 2
+            FROM IDENTIFIER('inner' || '_view'); SET VAR least = 2
+            SELECT fee() AS n;                 CREATE OR REPLACE TEMPORARY FUNCTION fee() RETURN 2
+            SELECT current_catalog() AS n;     USE spark_catalog.default
+            """)
+    void aResultOfOtherDefinitionsIsNotKept(String sql, String change) {
+        session.sql("DECLARE least = 1");
+        session.sql("CREATE TEMP VIEW inner_view AS SELECT least AS n");
+        session.sql("CREATE TEMP VIEW outer_view AS FROM inner_view");
+        for (int run = 0; run < 2; run++) {
+            session.sql("CREATE OR REPLACE TEMPORARY FUNCTION fee() RETURN 1");
+            assertEquals("", errorOf(sql));
+        }
+        session.sql(change);
+        assertEquals("OUTPUT_EXISTS", errorOf(sql));
+    }
+
+    @Test
+    void aResultOutlivesWhatItDoesNotNameAndAnEqualDataFrame(@TempDir Path files) {
+        session.range(5).write().mode("append").parquet(files.toString());
+        for (int run = 0; run < 2; run++) {
+            session.sql("DECLARE OR REPLACE unused = " + run);
+            session.read().parquet(files.toString()).join(session.table("t")).createOrReplaceTempView("frame");
+            assertEquals("", errorOf("FROM frame"));
+        }
+        session.range(3).createOrReplaceTempView("frame");
+        assertEquals("OUTPUT_EXISTS", errorOf("FROM frame"));
     }
 
     @ParameterizedTest
@@ -268,6 +302,11 @@ class NightProceduresTest {
                 .toFile()
                 .listFiles((parent, name) -> name.contains(term) && !name.startsWith("."));
         return leases == null ? Set.of() : Set.of(leases);
+    }
+
+    /** Empty if the night's one query is complete. */
+    private String errorOf(String sql) {
+        return night(Map.of("q", sql), "").at("/queries/0/error/code").asText();
     }
 
     private JsonNode night(Map<String, String> queries, String more) {
