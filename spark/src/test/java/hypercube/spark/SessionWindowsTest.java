@@ -58,6 +58,7 @@ class SessionWindowsTest {
                 "SELECT src, max(span.start) FROM s GROUP BY src",
                 "SELECT span, n, count(*) FROM s GROUP BY span, n",
                 "SELECT DISTINCT span FROM s",
+                "SELECT src, sum(n) OVER (PARTITION BY span) FROM s",
                 "SELECT span FROM s UNION SELECT span FROM s WHERE n = 1",
                 "SELECT s.* FROM s LEFT SEMI JOIN t ON t.ts = s.span.start AND t.src = 7",
                 "SELECT a.src, b.src, c.n FROM s a JOIN s b ON a.n = b.n AND a.span.end > b.span.end JOIN s c ON c.span = b.span",
@@ -87,6 +88,16 @@ class SessionWindowsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*) FOR kind", "max('x') FOR kind", "count(*) AS n, sum(2) AS s FOR kind"})
+    void theCellsOfAPivotShareTheirSession(String cells) {
+        String pivot = "SELECT * FROM (%s) PIVOT (" + cells + " IN (0, 1))";
+        String whole = "SELECT src, kind, span FROM t JOIN (%s) USING (src) WHERE ts BETWEEN span.start AND span.end";
+        assertEverywhere(
+                rows(mended, pivot.formatted(whole.formatted(BURSTS))),
+                pivot.formatted("SELECT src, kind, session_window(ts, '10 minutes') AS span FROM t"));
+    }
+
     @Test
     void groupsSpansThatWereSelectedEarlier() {
         assertEverywhere(rows(mended, BURSTS), SPANS + "SELECT src, span, count(*) FROM spans GROUP BY src, span");
@@ -107,6 +118,8 @@ class SessionWindowsTest {
             SELECT count(DISTINCT src, span), count(DISTINCT span) FROM spans;                SELECT 40, 2
             SELECT count(DISTINCT span), count(DISTINCT src, span) FROM spans;                SELECT 2, 40
             SELECT count(DISTINCT session_window(ts, '10 minutes')) FROM t;                   SELECT 2
+            FROM spans INTERSECT FROM spans;                                                  SELECT src, span FROM s
+            FROM spans EXCEPT SELECT * FROM spans WHERE src = 4;                              SELECT src, span FROM s WHERE src <> 4
             """)
     void aGroupingSeesWholeSessionsHoweverItReadsThem(String query, String overSessions) {
         assertEverywhere(rows(mended, "WITH s AS (%s) %s".formatted(BURSTS, overSessions)), SPANS + query);
@@ -118,6 +131,9 @@ class SessionWindowsTest {
                 "SELECT count(*) FROM (SELECT span.start AS began FROM spans) GROUP BY began",
                 "SELECT count(DISTINCT began) FROM (SELECT span.start AS began FROM spans)",
                 "SELECT count(*) FROM spans GROUP BY ROLLUP (span.start)",
+                "SELECT count(*) OVER (PARTITION BY src, span) FROM spans",
+                "SELECT count(*) OVER (PARTITION BY span.start) FROM spans",
+                "SELECT count(*) OVER (PARTITION BY session_window(ts, '10 minutes')) FROM t",
                 "SELECT count(*) FROM spans GROUP BY struct(src, span)"
             })
     void refusesAGroupingThatDefinesNoSessions(String query) {

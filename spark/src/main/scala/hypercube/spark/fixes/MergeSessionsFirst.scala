@@ -4,7 +4,7 @@ import scala.collection.mutable
 
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Max}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Max, PivotFirst}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.util.toPrettySQL
@@ -22,13 +22,17 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] with AliasHelper {
     if (!SparkFixesExtension.appliesTo(plan) || !hasSessions(plan)) plan
     else {
       val spans = new UnmergedSpans(plan)
-      plan.foreachWithSubqueries(groupingOf(_).foreach(spans.check))
-      RemoveMarks(plan.transformUpWithSubqueries { case node =>
-        val merged = for {
-          grouping <- groupingOf(node)
-          span <- spans.readBy(grouping).headOption
-        } yield grouping.over(withSessions(grouping.rows, span, grouping.keys))
-        merged.getOrElse(node)
+      plan.foreachWithSubqueries {
+        case window: Window => spans.checkPartitions(window)
+        case node => (groupingOf(node) ++ sidesOf(node)).foreach(spans.check)
+      }
+      def merged(grouping: Groups): Option[LogicalPlan] =
+        spans.readBy(grouping).headOption.map(span => grouping.over(withSessions(grouping.rows, span, grouping.keys)))
+      val withPivots = plan.transformUpWithSubqueries { case node => pivotOf(node).flatMap(merged).getOrElse(node) }
+      RemoveMarks(withPivots.transformUpWithSubqueries {
+        case node if sidesOf(node).nonEmpty =>
+          node.withNewChildren(sidesOf(node).map(side => merged(side).getOrElse(side.rows)))
+        case node => groupingOf(node).flatMap(merged).getOrElse(node)
       })
     }
 
@@ -47,6 +51,20 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] with AliasHelper {
       Groups(columns.map(trimAliases), Nil, input, rows => Distinct(Project(columns, rows)))
     case Distinct(input) => Groups(input.output, Nil, input, Distinct(_))
     case Deduplicate(keys, input) => Groups(keys, Nil, input, Deduplicate(keys, _))
+  }
+
+  /** Spark first groups a PIVOT's rows by its keys and its column, but the cells of a row share their session. */
+  private def pivotOf(node: LogicalPlan): Option[Groups] = PartialFunction.condOpt(node) {
+    case pivot @ Aggregate(keys, arrays, cells: Aggregate, _) if arrays.exists(_.exists(_.isInstanceOf[PivotFirst])) =>
+      val over = (rows: LogicalPlan) => pivot.copy(child = cells.copy(child = rows))
+      Groups(cells.groupingExpressions.take(keys.size), cells.aggregateExpressions, cells.child, over)
+  }
+
+  /** INTERSECT and EXCEPT, without ALL, take the distinct rows of each side. */
+  private def sidesOf(node: LogicalPlan): Seq[Groups] = node match {
+    case Intersect(_, _, false) | Except(_, _, false) =>
+      node.children.map(side => Groups(side.output, Nil, side, identity))
+    case _ => Nil
   }
 
   private def refuse(value: Expression, reason: String): Nothing = throw new AnalysisException(
@@ -140,6 +158,12 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] with AliasHelper {
           .foreach(refuse(_, "mixes a session_window with other columns"))
       }
     }
+
+    /** Windows with different keys would each need another session in the same column. */
+    def checkPartitions(window: Window): Unit = window.partitionSpec
+      .flatMap(_.references)
+      .find(key => isSpan(key, window.child) || isComputedFromSpan(key, window.child))
+      .foreach(refuse(_, "partitions a window by a session_window before its rows are grouped"))
 
     private def isSpan(value: Expression, rows: LogicalPlan): Boolean = isDefinedBy(value, rows) {
       case (made @ Alias(_: CreateNamedStruct, _), _) => isMarked(made)
