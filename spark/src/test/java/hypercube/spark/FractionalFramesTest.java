@@ -94,6 +94,13 @@ class FractionalFramesTest {
     }
 
     @Test
+    void aNullKeyHasItsPeersInThatFrame() {
+        assertSameRows(
+                FRAMED.formatted("nullif(n, 0)", "0.2 FOLLOWING AND 0.7 FOLLOWING"),
+                JOINED.formatted("a.n = 0 AND b.n = 0"));
+    }
+
+    @Test
     void aThresholdOnTheCountKeepsTheRightRows() {
         var filtered = "SELECT * FROM (%s) WHERE framed >= 3";
         assertSameRows(

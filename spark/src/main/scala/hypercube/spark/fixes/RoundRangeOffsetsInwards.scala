@@ -6,7 +6,7 @@ import java.math.{BigDecimal, RoundingMode}
 import scala.util.Try
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, Window}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.WINDOW_EXPRESSION
 import org.apache.spark.sql.types._
@@ -21,13 +21,32 @@ private object RoundRangeOffsetsInwards extends Rule[LogicalPlan] {
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(WINDOW_EXPRESSION)) {
-        case node if node.resolved =>
-          node.transformExpressionsUp { case SpecifiedWindowFrame(RangeFrame, lower, upper) =>
-            val frame = SpecifiedWindowFrame(RangeFrame, rounded(lower, CEILING), rounded(upper, FLOOR))
-            // The ends cross if no value of the key's type lies between them.
-            if (frame.resolved) frame else RangeBounds.NoRows
-          }
+        case window: Window if window.resolved => withRoundedFrames(window)
       }
+
+  /** The frame of a NULL key has its peers, whatever the offsets are. So an empty frame needs a second one for those. */
+  private def withRoundedFrames(window: Window): LogicalPlan = {
+    val (computed, results) = window.windowExpressions.map { column =>
+      val usual = withRoundedFrame(column, RangeBounds.NoRows)
+      withRoundedFrame(column, SpecifiedWindowFrame(RangeFrame, CurrentRow, CurrentRow)) match {
+        case named @ Alias(overPeers, name) if named != usual =>
+          val (ofNull, ofValue) = (Alias(overPeers, name)(), Alias(usual.children.head, name)())
+          val chosen = If(IsNull(window.orderSpec.head.child), ofNull.toAttribute, ofValue.toAttribute)
+          (Seq(ofNull, ofValue), Alias(chosen, name)(named.exprId, named.qualifier, named.explicitMetadata))
+        case _ => (Seq(usual), usual.toAttribute)
+      }
+    }.unzip
+    val mended = window.copy(windowExpressions = computed.flatten)
+    if (computed.forall(_.size == 1)) mended else Project(window.child.output ++ results, mended)
+  }
+
+  private def withRoundedFrame(column: NamedExpression, ifEmpty: SpecifiedWindowFrame): NamedExpression = column
+    .transformUp { case SpecifiedWindowFrame(RangeFrame, lower, upper) =>
+      val frame = SpecifiedWindowFrame(RangeFrame, rounded(lower, CEILING), rounded(upper, FLOOR))
+      // The ends cross if no value of the key's type lies between them.
+      if (frame.resolved) frame else ifEmpty
+    }
+    .asInstanceOf[NamedExpression]
 
   private def rounded(bound: Expression, mode: RoundingMode): Expression = bound match {
     case CastToKey(cast @ Cast(offset, key, _, _)) =>
