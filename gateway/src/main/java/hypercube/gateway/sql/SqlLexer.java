@@ -1,7 +1,6 @@
 package hypercube.gateway.sql;
 
 import org.antlr.v4.runtime.CharStreams;
-import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /** Spark's own lexer, for code that must agree with Spark on what is quoted and what is commented out. */
@@ -12,20 +11,5 @@ public final class SqlLexer {
     public static SqlBaseLexer of(String text) {
         int[] capitals = text.codePoints().map(Character::toUpperCase).toArray();
         return new SetValueLexer(CharStreams.fromString(new String(capitals, 0, capitals.length)));
-    }
-
-    /** Each comment, and each run of space outside quotes, becomes one space. */
-    static String withoutComments(String text) {
-        int[] characters = text.codePoints().toArray();
-        var code = new StringBuilder();
-        var lexer = of(text);
-        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
-            int length = token.getStopIndex() + 1 - token.getStartIndex();
-            code.append(
-                    token.getChannel() == Token.DEFAULT_CHANNEL
-                            ? new String(characters, token.getStartIndex(), length)
-                            : " ");
-        }
-        return code.toString();
     }
 }

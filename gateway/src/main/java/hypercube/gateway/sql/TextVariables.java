@@ -8,11 +8,8 @@ import hypercube.spark.driver.HypercubeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
 import org.apache.spark.sql.classic.SparkSession;
@@ -46,28 +43,36 @@ record TextVariables(SparkSession session) {
         if (!sql.contains("${") || !isSecure() && !session.sessionState().conf().variableSubstituteEnabled()) {
             return sql;
         }
-        Set<String> used = VARIABLE.matcher(SqlLexer.withoutComments(sql))
-                .results()
-                .map(MatchResult::group)
-                .collect(Collectors.toSet());
         var text = new StringBuilder();
-        List<Pasted> values = append(text, sql, used::contains, 0);
+        List<Pasted> values = append(text, withoutVariablesInComments(sql), 0);
         checkComments(text.toString(), values);
         return text.toString();
     }
 
-    /** Appends the source with its used variables replaced, and returns the places of their values, nested ones too. */
-    private List<Pasted> append(StringBuilder text, String source, Predicate<String> isUsed, int depth) {
+    /** Blanks their dollar signs. Spark too would paste values there, and one may end its comment. */
+    private static String withoutVariablesInComments(String sql) {
+        int[] characters = sql.codePoints().toArray();
+        var lexer = SqlLexer.of(sql);
+        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            for (int at = token.getStartIndex(); SetComments.isComment(token) && at < token.getStopIndex(); at++) {
+                if (characters[at] == '$' && characters[at + 1] == '{') {
+                    characters[at] = ' ';
+                }
+            }
+        }
+        return new String(characters, 0, characters.length);
+    }
+
+    /** Appends the source with its variables replaced, and returns the places of their values, nested ones too. */
+    private List<Pasted> append(StringBuilder text, String source, int depth) {
         var values = new ArrayList<Pasted>();
         var variables = VARIABLE.matcher(source);
         while (variables.find()) {
-            if (isUsed.test(variables.group())) {
-                MatchResult variable = variables.toMatchResult();
-                variables.appendReplacement(text, "");
-                int start = text.codePointCount(0, text.length());
-                values.addAll(append(text, checkedValue(variable, depth), inner -> true, depth + 1));
-                values.add(new Pasted(variable, start, text.codePointCount(0, text.length())));
-            }
+            MatchResult variable = variables.toMatchResult();
+            variables.appendReplacement(text, "");
+            int start = text.codePointCount(0, text.length());
+            values.addAll(append(text, checkedValue(variable, depth), depth + 1));
+            values.add(new Pasted(variable, start, text.codePointCount(0, text.length())));
         }
         variables.appendTail(text);
         return values;

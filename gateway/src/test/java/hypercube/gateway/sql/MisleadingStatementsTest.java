@@ -250,6 +250,15 @@ class MisleadingStatementsTest {
     }
 
     @Test
+    void aValueDoesNotEscapeFromAComment() {
+        session.conf().set("n", "1\n+5");
+        session.conf().set("closing", "*/ + 1 /*");
+        assertEquals("6", show("SELECT string(/* 😀😀 */${n} -- uses ${n}\n)"));
+        assertEquals("2", show("SELECT string(2 -- not ${n}\n)"));
+        assertEquals("2", show("SELECT string(2 /* nor ${closing} */)"));
+    }
+
+    @Test
     void commentsAndParametersHaveNoVariables() {
         assertEquals("😀${x}", show("-- 😀 needs ${day}\nSELECT /* or ${week} */ '😀$' '{x}'"));
         assertEquals(
