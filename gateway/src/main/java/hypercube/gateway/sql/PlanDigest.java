@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.spark.sql.catalyst.analysis.V2TableReference;
 import org.apache.spark.sql.catalyst.expressions.AesEncrypt;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
@@ -126,6 +127,8 @@ final class PlanDigest {
     private boolean addDefinitionOf(Object part) {
         if (part instanceof DataSourceV2Relation scan) {
             return addAll(List.of(scan.name(), textOf(scan.options()), scan.timeTravelSpec(), scan.output()));
+        } else if (part instanceof V2TableReference table) {
+            return addAll(List.of(table.name(), textOf(table.options()), table.output()));
         } else if (part instanceof LogicalRelation scan && scan.relation() instanceof HadoopFsRelation files) {
             String paths = files.location().rootPaths().mkString("\n");
             return addAll(List.of(paths, textOf(asJava(files.options())), scan.output()));
