@@ -113,6 +113,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
 - [A stock client's single cell could be fetched any number of times](bug-early-planned-cell-unbounded.md)
 - [A change of the file tree could be acknowledged before it was journalled](bug-edit-acknowledged-unjournalled.md)
+- [An empty fractional RANGE frame dropped the peers of a NULL key](bug-empty-frame-drops-null-peers.md)
 - [A pad with an empty filler was refused as too large](bug-empty-pad-refused.md)
 - [One session's artifact failed the queries of all](bug-ended-sessions-artifact-fails-all.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
@@ -212,6 +213,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A single task's hash join ran out of memory, and raised errors on rows that it dropped](bug-night-hash-join-out-of-memory.md)
 - [A night passed over an analyst's link that led nowhere](bug-night-ignored-a-broken-link.md)
 - [A night read the latest version although a setting named another](bug-night-ignores-version-setting.md)
+- [A night kept results of other settings and definitions](bug-night-keeps-results-of-other-definitions.md)
 - [A night's file could use hints, which its author cannot](bug-night-obeyed-hints.md)
 - [In a night, OFFSET and first() read an ordered LIMIT in the order of a key](bug-night-offset-of-a-laid-out-limit.md)
 - [Cells and layouts left Spark no memory](bug-night-out-of-heap.md)
@@ -242,6 +244,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Padding kept a request out of the audit log](bug-padded-request.md)
 - [Spark's pages took up to twice the heap that it counted](bug-pages-take-more-than-counted.md)
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
+- [A `--param` met DECIMAL and FLOAT columns as a DOUBLE](bug-parameter-meets-number-as-double.md)
 - [A parameter's text was read as a variable](bug-parameter-read-as-variable.md)
 - [An append of Parquet files merged two folders](bug-parquet-append-merged-folders.md)
 - [Durations in different units were mixed in one column](bug-parquet-durations-mix-units.md)
@@ -254,6 +257,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Three pins gave other rows than Spark reads](bug-pins-of-other-rows.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [PIVOT ignored collations, and counted an empty cell as NULL](bug-pivot-cells.md)
+- [A PIVOT over `session_window` gave overlapping sessions](bug-pivot-splits-sessions.md)
 - [A view of a pivot had one version's columns and another's rows](bug-pivot-view-mixes-versions.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
 - [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
@@ -326,6 +330,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
+- [`since` gave rows from outside the store as new](bug-since-keeps-outside-rows.md)
 - [`since` over a remembered stored view gave all tuples](bug-since-over-remembered-view.md)
 - [since refused a DataFrame over a replaced view](bug-since-over-replaced-view.md)
 - [A machine that was suspected and then lost could fail a single cell's query](bug-single-cell-exhausted.md)
@@ -351,6 +356,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join in a single cell's subquery passed the first estimate](bug-subquery-of-a-cell-outgrows-estimate.md)
 - [`cluster up` left the embedded store's pins and results behind](bug-takeover-drops-pins-and-results.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
+- [A quoted account number matched its neighbours](bug-text-meets-decimal-as-double.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](bug-time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
@@ -376,6 +382,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
 - [A variable's value hid the rest of its line](bug-variable-begins-a-comment.md)
+- [The value of a variable escaped from a comment](bug-variable-escapes-from-comment.md)
 - [The variance of huge values was NaN](bug-variance-overflows-to-nan.md)
 - [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
 - [A chain of computed columns took exponential time](bug-vector-columns-computed-again.md)

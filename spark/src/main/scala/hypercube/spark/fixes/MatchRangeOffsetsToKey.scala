@@ -20,7 +20,7 @@ private object MatchRangeOffsetsToKey extends Rule[LogicalPlan] {
           node.transformExpressionsUp {
             case window @ WindowSpecDefinition(_, Seq(key), frame @ SpecifiedWindowFrame(RangeFrame, _, _))
                 if window.resolved =>
-              val offsets = frame.valueBoundary.collect { case CastToKey(cast) => cast.child }
+              val offsets = frame.valueBoundary.collect { case ImplicitCast(cast) => cast.child }
               offsets.foreach(requireKnownUnit(key.dataType, _))
               if (key.dataType != FloatType || offsets.isEmpty) window
               else
@@ -55,7 +55,7 @@ private object MatchRangeOffsetsToKey extends Rule[LogicalPlan] {
   private def asDouble(value: Expression): Expression = Cast(value, DoubleType, Some(conf.sessionLocalTimeZone))
 }
 
-/** Matches the cast that Spark, and not the user, has put around a RANGE offset. */
-private object CastToKey {
+/** Matches the cast that Spark, and not the user, has put around a value, such as a RANGE offset. */
+private object ImplicitCast {
   def unapply(cast: Cast): Option[Cast] = Option.when(cast.getTagValue(Cast.USER_SPECIFIED_CAST).isEmpty)(cast)
 }

@@ -49,7 +49,7 @@ private object RoundRangeOffsetsInwards extends Rule[LogicalPlan] {
     .asInstanceOf[NamedExpression]
 
   private def rounded(bound: Expression, mode: RoundingMode): Expression = bound match {
-    case CastToKey(cast @ Cast(offset, key, _, _)) =>
+    case ImplicitCast(cast @ Cast(offset, key, _, _)) =>
       val whole = (key, offset.dataType) match {
         case (ByteType | ShortType | IntegerType | LongType, _) => number(offset, 0, mode)
         case (decimal: DecimalType, _) => number(offset, decimal.scale, mode)

@@ -31,6 +31,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(_ => PlainListAgg.Insert)
     extensions.injectPlanNormalizationRule(_ => GuardFilteredArguments)
     extensions.injectPlanNormalizationRule(_ => KeepCastsOfTimes)
+    extensions.injectPlanNormalizationRule(_ => CompareTextExactly)
     extensions.injectPlanNormalizationRule(_ => KeepGrandTotal)
     extensions.injectPlanNormalizationRule(_ => MergeSessionsFirst)
     extensions.injectPlanNormalizationRule(_ => GuardFilteredArguments.BySubqueries)
