@@ -114,6 +114,11 @@ public final class ConnectExecution {
         }
     }
 
+    /** From now on its unread rows count against the gateway's budget, and it fails if they do not fit. */
+    public void limitUnreadRows() {
+        ResponseBuffer.install(holder, this::fail);
+    }
+
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);

@@ -66,9 +66,13 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
         boolean executing = ConnectExecution.ownsThisThread();
-        if (!executing && INLINE.get() == null
-                || QueryLifecycle.admitted(session.sparkContext())
-                || !needsWorkers(plan)) {
+        if (!executing && INLINE.get() == null || QueryLifecycle.admitted(session.sparkContext())) {
+            return plan;
+        }
+        if (executing && computesRows(plan)) {
+            ConnectExecution.ofThisThread(session.sparkContext()).limitUnreadRows();
+        }
+        if (!needsWorkers(plan)) {
             return plan;
         }
         if (!executing) {
@@ -101,6 +105,11 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         } catch (Throwable thrown) {
             throw run.fail(thrown);
         }
+    }
+
+    /** A command's finished answer, such as a piece of a file that is being fetched, is only handed over. */
+    private static boolean computesRows(LogicalPlan plan) {
+        return !(plan instanceof Command) && (plan.children().nonEmpty() || needsWorkers(plan));
     }
 
     private static boolean needsWorkers(LogicalPlan plan) {

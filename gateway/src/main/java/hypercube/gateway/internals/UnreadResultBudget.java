@@ -1,0 +1,39 @@
+package hypercube.gateway.internals;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** How much of a gateway's heap the results that clients have yet to read may take. */
+record UnreadResultBudget(long heapBytes) {
+    /** Such an answer may report a change that has been made, so it is never refused. */
+    private static final long ALWAYS_KEPT_BYTES = 64 << 10;
+
+    record Unread(String user, long bytes) {}
+
+    /** Whether a result may grow to the given size beside the others. */
+    boolean admits(Unread result, List<Unread> others) {
+        long othersBytes = sum(others, other -> true);
+        boolean isNearlyAlone = othersBytes <= heapBytes / 16;
+        long limitBytes = isNearlyAlone ? heapBytes / 4 * 3 : heapBytes / 4;
+        return result.bytes() <= ALWAYS_KEPT_BYTES
+                || result.bytes() + othersBytes <= limitBytes
+                || fitsReserve(result, others);
+    }
+
+    /** Small results have room that large ones cannot take, and one user gets only a quarter of it. */
+    private boolean fitsReserve(Unread result, List<Unread> others) {
+        long smallBytes = sum(others, this::isSmall);
+        long usersBytes = sum(others, other -> isSmall(other) && other.user().equals(result.user()));
+        return isSmall(result)
+                && result.bytes() + smallBytes <= heapBytes / 8
+                && result.bytes() + usersBytes <= heapBytes / 32;
+    }
+
+    private boolean isSmall(Unread result) {
+        return result.bytes() <= heapBytes / 128;
+    }
+
+    private static long sum(List<Unread> results, Predicate<Unread> counts) {
+        return results.stream().filter(counts).mapToLong(Unread::bytes).sum();
+    }
+}
