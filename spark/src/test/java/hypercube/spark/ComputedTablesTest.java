@@ -65,6 +65,12 @@ class ComputedTablesTest {
     }
 
     @Test
+    @KnownIssue(name = "recomputable-rows-fail-query", failsWith = "Every copy was lost")
+    void theFirstRowsByAUniqueKeyAreComputedAgain() {
+        assertOutlivesBothCopies(RING_OF_THE_FIRST);
+    }
+
+    @Test
     void itsRowsAreStoredTwiceAndThinTheirNeighbours() {
         var outcome = withTables(1, RING_OF_THE_FIRST);
         assertTrue(outcome.report().shuffledRows() < Hops.ROWS, outcome.report().estimate()::text);

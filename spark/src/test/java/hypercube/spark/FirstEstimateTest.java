@@ -1,5 +1,6 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -41,6 +42,16 @@ class FirstEstimateTest {
             FROM range(12000)""");
         Snapshots.define(spark, "kinds", "SELECT id AS kind FROM range(1, 100)");
         Snapshots.define(spark, "watchlist", "SELECT id * 100 AS account FROM range(3)");
+    }
+
+    @Test
+    @KnownIssue(name = "grown-cluster-exhausts-bound", failsWith = "since the cluster has grown")
+    void aQueryKeepsToItsBoundAlthoughTheClusterGrows() {
+        spark.conf().set("spark.hypercube.workers", 1);
+        var sql =
+                "SELECT count(*) FROM (SELECT DISTINCT src, dst FROM t) a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
+        assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 216)))
+                .assertKept();
     }
 
     @Test

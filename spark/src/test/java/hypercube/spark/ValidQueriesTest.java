@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.AnalysisException;
@@ -150,6 +151,12 @@ class ValidQueriesTest {
             cached.unpersist();
             assertEquals(2, leaves.count(leaf -> leaf instanceof InMemoryRelation), leaves::toString);
         }
+    }
+
+    @Test
+    @KnownIssue(name = "errors-mended-in-later-spark", failsWith = "DIVIDE_BY_ZERO")
+    void theCorrelationWithAConstantIsNull() {
+        assertSameRows("SELECT count(*), %s AS r FROM transfers", "corr(amount, 1)", "CAST(NULL AS DOUBLE)");
     }
 
     @ParameterizedTest

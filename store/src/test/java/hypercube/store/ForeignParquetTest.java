@@ -2,10 +2,12 @@ package hypercube.store;
 
 import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.FooterEditor.editFooter;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.ErrorCode;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -50,6 +52,15 @@ class ForeignParquetTest {
                 footer -> footer.setNum_rows(inFile).getRow_groups().get(0).setNum_rows(inRowGroup));
         assertFails(ErrorCode.CORRUPT_FILE, "a.parquet is damaged", () -> it.replace("t=" + file));
         assertTrue(it.store().latest().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INTERVAL 90 SECOND", "[TIME '09:10:00']", "[UUID 'f81d4fae-7dec-11d0-a765-00a0c91e6bf6']"})
+    @KnownIssue(name = "sound-parquet-still-refused", failsWith = "UNSUPPORTED_INPUT")
+    void intervalsAndNestedTimesAndUuidsLoad(String value) throws Exception {
+        Path file = write("a", "SELECT %s AS x".formatted(value), "");
+        assertDoesNotThrow(() -> it.replace("t=" + file));
+        assertEquals(List.of("[1]"), it.rows("SELECT count(x) FROM t"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hypercube.cluster.daemon;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +9,7 @@ import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.core.error.CodedException;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,16 @@ class FixedCoordinatorsTest {
         var refusal = assertThrows(CodedException.class, () -> FixedCoordinators.require(machineB(machines)));
         assertTrue(refusal.getMessage().contains("they are a, b, c"), refusal.getMessage());
         FixedCoordinators.require(machineB("a, b, c, e"));
+    }
+
+    @Test
+    @KnownIssue(name = "wrong-file-promotes-worker", failsWith = "but they are c, d, b")
+    void aWorkerWithoutStorageTakesTheRightFileAfterAWrongOne() throws IOException {
+        var worker = machineB("a, c, d, b");
+        FixedCoordinators.require(worker);
+        FixedCoordinators.require(machineB("c, d, b"));
+        format();
+        assertDoesNotThrow(() -> FixedCoordinators.require(worker));
     }
 
     @Test

@@ -3,6 +3,7 @@ package hypercube.core.plan;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,14 @@ class RoundingTest {
     @ValueSource(ints = {124, 127, 128, 249, 250})
     void theBusiestCellIsNearItsEvenShareOfTheWork(int workers) {
         assertTrue(3 / Math.pow(copies(workers), 3) <= 1.15 / workers);
+    }
+
+    @Test
+    @KnownIssue(name = "rounding-leaves-workers-idle", failsWith = "of 41 workers have a cell")
+    void theTriangleLeavesAtMostTwoOf41WorkersIdle() {
+        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), 41);
+        long cells = (long) plan.fields().get("cells");
+        assertTrue(cells >= 39, cells + " of 41 workers have a cell");
     }
 
     /** A cell has at most three of the grid's points, so no fold can do with fewer workers. */

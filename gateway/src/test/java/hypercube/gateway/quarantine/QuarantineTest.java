@@ -12,6 +12,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
+import hypercube.testing.KnownIssue;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -36,6 +37,13 @@ class QuarantineTest {
     Path folder;
 
     private final List<CodedException> stopped = new ArrayList<>();
+
+    @Test
+    @KnownIssue(name = "quarantine-has-gaps", failsWith = "can never be suspected")
+    void aStatementThatRunsAQueryCanBeSuspected() {
+        var statement = "SET VAR total = (SELECT count(*) FROM transfers)";
+        assertTrue(fingerprint("ann", statement, Map.of()).isPresent(), "It can never be suspected");
+    }
 
     @Test
     void aSuspectRunsAloneUntilItHasBeenAnswered() throws Exception {
