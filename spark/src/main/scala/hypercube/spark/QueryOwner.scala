@@ -20,15 +20,25 @@ import org.apache.spark.sql.execution.{QueryExecution, SQLExecution, SparkPlan}
 private final class QueryOwner private (optimised: LogicalPlan, pivoted: Option[LogicalPlan]) {
   val blocks: PreparedJoins = new PreparedJoins(optimised)
 
-  /** Prepares the blocks whose inputs can be read where they lie, and bounds what else will move. */
-  private def tellEstimate(session: SparkSession, stats: QueryStats, ledger: StatementLedger, scope: QueryScope): Unit =
+  /**
+   * Prepares the blocks whose inputs can be read where they lie, and bounds what else will move.
+   *
+   * @param keepsItsPlan whether the statement will not be reduced, whatever layout has been built since it was planned
+   */
+  private def tellEstimate(
+      session: SparkSession,
+      stats: QueryStats,
+      ledger: StatementLedger,
+      keepsItsPlan: Boolean,
+      scope: QueryScope): Unit =
     ledger.tellOnce {
       val estimated = blocks.prepareAll(session, scope.root)
       val conf = HypercubeSettings.tuning(session.sessionState.conf)
       // The layout may have gone since the plan was reduced over it.
       def isReduced(plan: LogicalPlan) = plan.exists(stats.reductionOf(_).exists(QueryReducer.isUnderWay))
       def mayReduce(plan: LogicalPlan) =
-        stats.mayReduce && (QueryReducer.mayReduce(session, conf, plan) || isReduced(plan))
+        stats.mayReduce && !(keepsItsPlan && (plan eq optimised)) &&
+          (QueryReducer.mayReduce(session, conf, plan) || isReduced(plan))
       QueryStatsRegistry.aside(session) {
         val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce)
         val plans = optimised +: pivoted.map(session.sessionState.executePlan(_).optimizedPlan).toSeq
@@ -72,7 +82,14 @@ private object QueryOwner {
     stats <- QueryStatsRegistry.current(session)
     ledger <- stats.ledger if !ledger.current.exists(_.isTold)
     (execution, query) <- ledger.executions.flatMap(id => withAJoin(id).map(id -> _)).headOption
-  } QueryScopes.of(session.sparkContext).inQuery(of(query).tellEstimate(session, stats, ledger.open(execution), _))
+  } QueryScopes
+    .of(session.sparkContext)
+    .inQuery(of(query).tellEstimate(session, stats, ledger.open(execution), hasNoRoot(query), _))
+
+  /** Only a [[QueryExec]] reduces a plan. A command that is a leaf may yet plan its query. */
+  private def hasNoRoot(query: QueryExecution): Boolean =
+    query.tracker.phases.contains(QueryPlanningTracker.PLANNING) && query.sparkPlan.children.nonEmpty &&
+      !query.sparkPlan.exists(_.isInstanceOf[QueryExec])
 
   private def running(session: SparkSession): Option[QueryExecution] =
     Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))

@@ -10,6 +10,7 @@ import hypercube.spark.batch.{QueryReducer, ReducedJoin, RowSpread, SingleCellBl
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import hypercube.spark.estimate.RowEstimate.{exactly, sum, Zero}
 import hypercube.spark.recognise._
+import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import hypercube.spark.vector.pipeline.PlanPlacedJoins
 import org.apache.spark.SparkException
@@ -114,6 +115,8 @@ private[spark] final class ShuffleBound(
     plan match {
       case cube: CubeJoin => ofBlock(cube, place.copy(feedsAJoin = true))
       case _: BroadcastJoins if place.isAfterJoins => ofChildren
+      case joins: BroadcastJoins if place.mayBeReduced && !place.feedsAJoin && OpenedPlan.keepsClosed(session, joins) =>
+        ofOperator(joins, place.copy(mayBeReduced = false))
       case joins: BroadcastJoins =>
         val own = Option.when(unvisited.remove(joins.block).isEmpty)(new BroadcastExecution(session, joins.block))
         val onAGrid = if (place.mayBeReduced && place.feedsAJoin) ofBlock(joins.block.onAGrid, place) else Nil

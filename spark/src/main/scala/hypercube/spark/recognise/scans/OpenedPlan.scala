@@ -159,6 +159,9 @@ object OpenedPlan {
   def of(session: SparkSession, optimised: LogicalPlan): LogicalPlan =
     new OpenedPlan(session).open(optimised, mayMove = true, isJoined = false)
 
+  /** Whether no reduction reaches the block's scans, provided that there is no join above it. */
+  def keepsClosed(session: SparkSession, joins: BroadcastJoins): Boolean = of(session, joins) eq joins
+
   /** A block hides its inputs from the last steps of the optimiser, which make joins of subqueries and fix the scans. */
   def finished(session: SparkSession, input: LogicalPlan): LogicalPlan = {
     val plan = PlanInternals.resume(session, input).optimizedPlan
