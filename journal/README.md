@@ -339,6 +339,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A task that failed beside a second reader of a join lost its rows](bug-slices-left-behind-a-second-reader.md)
 - [One query whose planning never ended held up a whole night](bug-slow-check-holds-up-night.md)
 - [A slow PySpark client lost its query, and a killed one kept it](bug-slow-client-loses-its-query.md)
+- [Slow readers ran a gateway out of memory](bug-slow-readers-crash-gateway.md)
 - [Small replacements over local rows were refused as too large](bug-small-replacements-refused.md)
 - [A sort after the last join was in no estimate](bug-sort-outside-estimate.md)
 - [Sound Parquet files from DuckDB and pyarrow were refused](bug-sound-parquet-refused.md)
@@ -375,6 +376,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
 - [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
+- [A query that was not reduced got a bound in place of its exact estimate](bug-unreduced-query-gets-a-bound.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [A query with an unset variable was published as having no hits](bug-unset-variable-finds-nothing.md)
 - [An upgraded node restarted on the old build](bug-upgrade-keeps-old-build.md)
