@@ -1,5 +1,6 @@
 package hypercube.cluster.hdfs;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,22 +24,35 @@ import org.apache.hadoop.hdfs.protocol.datatransfer.IOStreamPair;
  * a stream that is cut short.
  */
 final class TlsStreams {
+    /**
+     * A server's first byte. Reading it takes in the session ticket before it. A DataNode that copies a block reads
+     * nothing else, and to close with bytes unread would reset the connection and drop the end of the block.
+     */
+    private static final int WELCOME = 1;
+
     private TlsStreams() {}
 
     static IOStreamPair connect(SSLContext tls, InputStream in, OutputStream out, DatanodeID datanode)
             throws IOException {
         var wire = new Wire(in, out);
-        return shakeHands(
+        var streams = shakeHands(
                 (SSLSocket)
                         tls.getSocketFactory().createSocket(wire, datanode.getIpAddr(), datanode.getXferPort(), true),
                 wire);
+        if (streams.in.read() != WELCOME) {
+            throw new EOFException(datanode + " has hung up after the handshake");
+        }
+        return streams;
     }
 
     static IOStreamPair accept(SSLContext tls, InputStream in, OutputStream out) throws IOException {
         var wire = new Wire(in, out);
         var socket = (SSLSocket) tls.getSocketFactory().createSocket(wire, null, true);
         socket.setNeedClientAuth(true);
-        return shakeHands(socket, wire);
+        var streams = shakeHands(socket, wire);
+        streams.out.write(WELCOME);
+        streams.out.flush();
+        return streams;
     }
 
     private static IOStreamPair shakeHands(SSLSocket socket, Wire wire) throws IOException {

@@ -78,6 +78,15 @@ class TlsStreamsTest {
     }
 
     @Test
+    void aWriterThatNeverReadsLeavesNothingThatWouldResetTheConnection() throws IOException {
+        client.out.write(7);
+        assertEquals(0, near.getInputStream().available());
+        client.close();
+        assertEquals(7, server.in.read());
+        assertEquals(-1, server.in.read());
+    }
+
+    @Test
     void aWriterWaitsForAFrozenPeerOnlyOnce() throws IOException {
         frozen = true;
         assertThrows(SocketTimeoutException.class, () -> client.out.write(7));
