@@ -48,6 +48,9 @@ public final class HdfsSettings {
         hdfs.noticeSilence();
         hdfs.mendQuickly();
         hdfs.knowNoUsers();
+        if (role == DaemonRole.NAMENODE) {
+            hdfs.closeAbandonedFiles();
+        }
         context.spec().secrets().map(HdfsSecurity::new).ifPresent(security -> hdfs.secure(security, role));
         return hdfs.settings.setAll(context.spec().hadoopSettings());
     }
@@ -211,6 +214,16 @@ public final class HdfsSettings {
                 .millis("dfs.blockreport.intervalMsec", spec.pollInterval().multipliedBy(240))
                 .set("dfs.namenode.max.full.block.report.leases", 64)
                 .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
+    }
+
+    /**
+     * An open file's last block is neither mended nor drained. Hadoop's tools may renew their leases only twice a minute.
+     * Clients do not get this setting, since it would make them abandon their files in an outage of that length.
+     */
+    private void closeAbandonedFiles() {
+        settings.set(
+                "dfs.namenode.lease-hard-limit-sec",
+                Math.max(60, patience.multipliedBy(6).toSeconds()));
     }
 
     private void secure(HdfsSecurity security, DaemonRole role) {

@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.cluster.config.DaemonConfigFolder;
 import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.InstalledBuild;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,13 +18,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.util.Time;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -33,10 +40,12 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class DrainedDataNodesTest {
     private static final String LIST_PROPERTY = "hypercube.test.drained";
+    private static final String LEASE_LIMIT = "dfs.namenode.lease-hard-limit-sec";
 
     @TempDir
     private Path folder;
 
+    private Configuration settings;
     private NameNode namenode;
     private DataNode datanode;
 
@@ -48,10 +57,12 @@ class DrainedDataNodesTest {
         // A NameNode looks the list's name up anew on the class path each time.
         System.setProperty(LIST_PROPERTY, Files.createFile(list).toString());
         Configuration.addDefaultResource("drained-site.xml");
-        Configuration settings = new HdfsConfiguration();
+        settings = new HdfsConfiguration();
+        settings.set(LEASE_LIMIT, settingsOfOurNameNode().get(LEASE_LIMIT, settings.get(LEASE_LIMIT)));
         settings.set("fs.defaultFS", "hdfs://" + InProcessHdfs.ANY_PORT);
         settings.set("dfs.namenode.http-address", InProcessHdfs.ANY_PORT);
         settings.set("dfs.namenode.name.dir", folder.resolve("namenode").toUri().toString());
+        settings.set("dfs.namenode.decommission.interval", "2s");
         NameNode.format(settings);
         namenode = new NameNode(settings);
         datanode = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("datanode"));
@@ -79,10 +90,61 @@ class DrainedDataNodesTest {
         assertTrue(known.isInService());
     }
 
+    @Test
+    void aFileThatADeadWriterLeftOpenDoesNotHoldUpADrain() throws Exception {
+        try (DFSClient writer = new DFSClient(namenode.getNameNodeAddress(), settings)) {
+            DFSOutputStream file = (DFSOutputStream) writer.create("/open", true, (short) 1, 1 << 20);
+            file.write(new byte[100]);
+            file.hsync();
+            writer.closeAllFilesBeingWritten(true);
+        }
+        DataNode heir = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("heir"));
+        try {
+            InProcessHdfs.awaitReports(namenode, 2, Duration.ofSeconds(90));
+            NodeContext context = context("port.namenode = "
+                    + namenode.getNameNodeAddress().getPort() + "\nport.datanode = " + datanode.getXferPort());
+            new DrainedDataNodes(context, machine -> true).tell(List.of(context.machine()));
+            DatanodeDescriptor leaving = namenode.getNamesystem()
+                    .getBlockManager()
+                    .getDatanodeManager()
+                    .getDatanode(datanode.getDatanodeUuid());
+            assertTrue(leaving.isDecommissionInProgress());
+
+            ageLeases(Duration.ofSeconds(90));
+            InProcessHdfs.await("the drain", Duration.ofSeconds(120), leaving::isDecommissioned);
+            assertEquals(100, namenode.getRpcServer().getFileInfo("/open").getLen());
+        } finally {
+            heir.shutdown();
+        }
+    }
+
+    /** A NameNode's clock cannot be replaced, so the last renewals are moved into the past. */
+    private void ageLeases(Duration silence) throws IllegalAccessException {
+        Object leases = FieldUtils.readField(namenode.getNamesystem(), "leaseManager", true);
+        synchronized (leases) {
+            for (Object lease : ((Map<?, ?>) FieldUtils.readField(leases, "leases", true)).values()) {
+                FieldUtils.writeField(lease, "lastUpdate", Time.monotonicNow() - silence.toMillis(), true);
+            }
+        }
+    }
+
+    private Configuration settingsOfOurNameNode() throws IOException {
+        Files.createDirectories(folder.resolve("hdfs"));
+        Files.createFile(folder.resolve("jvm.options"));
+        DaemonConfigFolder written = new DaemonConfigFolder(contextWith(""), DaemonRole.NAMENODE);
+        written.write();
+        Configuration ours = new Configuration(false);
+        ours.addResource(written.path().resolve("core-site.xml").toUri().toURL());
+        return ours;
+    }
+
     private NodeContext context(String ports) throws IOException {
-        String lines =
-                "secure = false\nmachines = a, b, c\naddresses = 127.0.0.[1-3]\ndata = data\npatience.seconds = 120\n";
-        ClusterSpec spec = ClusterFile.read(Files.writeString(folder.resolve("cluster.conf"), lines + ports));
+        return contextWith("patience.seconds = 120\n" + ports);
+    }
+
+    private NodeContext contextWith(String more) throws IOException {
+        String lines = "secure = false\nmachines = a, b, c\naddresses = 127.0.0.[1-3]\ndata = data\n";
+        ClusterSpec spec = ClusterFile.read(Files.writeString(folder.resolve("cluster.conf"), lines + more));
         return new NodeContext(spec, spec.machine("a"), new InstalledBuild(folder, folder));
     }
 
