@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Keeps one daemon running: prepares it, starts it, watches it, kills it if it hangs, and begins again. */
@@ -36,6 +37,8 @@ final class DaemonSupervisor implements Runnable {
     private final CrashLoopDetector deaths;
     private volatile DaemonHealth health =
             DaemonHealth.of(DaemonHealth.State.WAITING, "its supervisor has just started");
+    private final AtomicLong failedStarts = new AtomicLong();
+    private boolean hasServed;
 
     DaemonSupervisor(NodeContext context, DaemonRole role, Daemon daemon) {
         this.context = context;
@@ -55,6 +58,11 @@ final class DaemonSupervisor implements Runnable {
         return health;
     }
 
+    /** The attempts in a row that ended before the daemon served. Waiting for others is no attempt. */
+    long failedStarts() {
+        return failedStarts.get();
+    }
+
     Stream<CrashLoop> crashLoops() {
         return Stream.concat(deaths.crashLoop().stream(), daemon.crashLoopOfChildren().stream());
     }
@@ -64,13 +72,18 @@ final class DaemonSupervisor implements Runnable {
         try {
             for (int failures = 0; ; ) {
                 try {
+                    hasServed = false;
                     failures = runOnce() ? 0 : failures + 1;
+                    if (!hasServed) {
+                        failedStarts.incrementAndGet();
+                    }
                 } catch (NotReadyException notReady) {
                     become(DaemonHealth.of(DaemonHealth.State.WAITING, notReady.getMessage()));
                     failures = 0;
                 } catch (IOException | RuntimeException trouble) {
                     become(DaemonHealth.of(DaemonHealth.State.WAITING, trouble.toString()));
                     failures++;
+                    failedStarts.incrementAndGet();
                 }
                 Thread.sleep(Math.min(pollInterval.toMillis() << Math.min(failures, 10), patience.toMillis() / 2));
             }
@@ -114,6 +127,8 @@ final class DaemonSupervisor implements Runnable {
                 answered = true;
                 silentNanos = 0;
                 if (health.serves()) {
+                    hasServed = true;
+                    failedStarts.set(0);
                     deaths.served(Duration.ofMillis(pauseMillis));
                 }
             } catch (IOException silent) {

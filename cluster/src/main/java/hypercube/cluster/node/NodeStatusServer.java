@@ -87,6 +87,7 @@ final class NodeStatusServer {
         daemons.forEach((role, supervisor) -> {
             answer("GET", "health/" + role, supervisor::health);
             answer("GET", "member/" + role, () -> member(supervisor));
+            answer("GET", "failed-starts/" + role, supervisor::failedStarts);
             if (supervisor.daemon() instanceof MasterDaemon master) {
                 answer(
                         "GET",

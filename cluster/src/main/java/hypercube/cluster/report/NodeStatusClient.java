@@ -57,6 +57,11 @@ public final class NodeStatusClient {
                 ask(machines, "GET", "member/" + role, QuorumMember.class).values());
     }
 
+    /** How many starts of each machine's daemon have failed since it last served. */
+    public Map<Machine, Long> failedStarts(DaemonRole role, List<Machine> machines) {
+        return ask(machines, "GET", "failed-starts/" + role, Long.class);
+    }
+
     /** Those of the coordinators whose journals are known to have forgotten nothing. */
     public List<Machine> continuousJournals(List<Machine> coordinators) {
         Map<Machine, Boolean> answers = ask(coordinators, "GET", "continuous", Boolean.class);

@@ -10,6 +10,9 @@ import hypercube.cluster.report.QuorumMember;
 import hypercube.cluster.report.ReplicaPosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class QuorumColdStartTest {
@@ -27,10 +30,19 @@ class QuorumColdStartTest {
 
     /** Asks once a second, as a supervisor would, and returns the second in which it may start, or -1. */
     private static int startsAfter(QuorumMember self, QuorumMember... others) {
-        var rule = new QuorumColdStart(3, GRACE);
+        return startsAfter(false, Map.of(), self, others);
+    }
+
+    private static int startsAfter(
+            boolean replaceable, Map<String, Long> failedStarts, QuorumMember self, QuorumMember... others) {
+        var rule = new QuorumColdStart(3, GRACE, replaceable);
         for (int second = 0; second < 100; second++) {
             try {
-                rule.admit(self, List.of(others), Duration.ofSeconds(second).toNanos());
+                rule.admit(
+                        self,
+                        List.of(others),
+                        failedStarts,
+                        Duration.ofSeconds(second).toNanos());
                 return second;
             } catch (NotReadyException notReady) {
                 assertFalse(notReady.getMessage().isBlank());
@@ -63,6 +75,50 @@ class QuorumColdStartTest {
         }
     }
 
+    /** Which of m0, m1 and m2 are admitted while all wait. */
+    private static List<Integer> admitted(boolean replaceable, Map<String, Long> failedStarts, int... written) {
+        IntFunction<QuorumMember> at = i -> member("m" + i % 3, written[i % 3]);
+        return IntStream.range(0, 3)
+                .filter(i -> startsAfter(replaceable, failedStarts, at.apply(i), at.apply(i + 1), at.apply(i + 2)) >= 0)
+                .boxed()
+                .toList();
+    }
+
+    @Test
+    void aMemberThatCannotStartGivesUpItsPlace() {
+        assertEquals(List.of(1, 2), admitted(false, Map.of("m0", 1L), 5, 5, 5));
+        assertEquals(List.of(1, 2), admitted(false, Map.of("m0", 1L), 5, 5, 1));
+        assertEquals(List.of(1, 2), admitted(false, Map.of("m0", 1L), 5, 1, 9));
+    }
+
+    @Test
+    void twoThatFailTakeTurns() {
+        assertEquals(List.of(1, 2), admitted(false, Map.of("m0", 8L, "m1", 7L), 5, 5, 5));
+        assertEquals(List.of(0, 2), admitted(false, Map.of("m0", 8L, "m1", 8L), 5, 5, 5));
+    }
+
+    @Test
+    void theOnlyRecordIsPassedOverOnlyIfItCanBeReplaced() {
+        assertEquals(List.of(0, 1), admitted(false, Map.of("m0", 99L), 9, 5, 5));
+        assertEquals(List.of(0, 1), admitted(true, Map.of("m0", 1L), 9, 5, 5));
+        assertEquals(List.of(1, 2), admitted(true, Map.of("m0", 99L), 9, 5, 5));
+    }
+
+    @Test
+    void whoeverFailsExactlyOneMajorityIsAdmittedAndItHasTheLongestLog() {
+        for (int disks = 0; disks < 27; disks++) {
+            int[] written = {disks % 3, disks / 3 % 3, disks / 9};
+            for (long code = 0; code < 125; code++) {
+                Map<String, Long> failedStarts = Map.of("m0", code % 5, "m1", code / 5 % 5, "m2", code / 25);
+                List<Integer> admitted = admitted(false, failedStarts, written);
+                assertEquals(2, admitted.size());
+                assertEquals(
+                        IntStream.of(written).max(),
+                        admitted.stream().mapToInt(i -> written[i]).max());
+            }
+        }
+    }
+
     @Test
     void anEmptyDiskNeverStarts() {
         assertEquals(-1, startsAfter(member("a", EMPTY), member("b", EMPTY), member("c", EMPTY)));
@@ -82,7 +138,7 @@ class QuorumColdStartTest {
 
     @Test
     void theGraceBeginsWhenAMemberGoesMissing() throws NotReadyException {
-        var rule = new QuorumColdStart(3, GRACE);
+        var rule = new QuorumColdStart(3, GRACE, false);
         var old = member("a", 1);
         var best = running(member("b", 9));
         var lagging = running(member("c", 5));
@@ -90,9 +146,10 @@ class QuorumColdStartTest {
         for (long second = 0; second < missingSince + GRACE.toSeconds(); second++) {
             var others = second < missingSince ? List.of(best, lagging) : List.of(lagging);
             long now = Duration.ofSeconds(second).toNanos();
-            assertThrows(NotReadyException.class, () -> rule.admit(old, others, now), "in second " + second);
+            assertThrows(NotReadyException.class, () -> rule.admit(old, others, Map.of(), now), "in second " + second);
         }
-        rule.admit(old, List.of(lagging), GRACE.plusSeconds(missingSince).toNanos());
+        rule.admit(
+                old, List.of(lagging), Map.of(), GRACE.plusSeconds(missingSince).toNanos());
     }
 
     @Test
