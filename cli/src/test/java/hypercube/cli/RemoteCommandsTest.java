@@ -129,6 +129,37 @@ class RemoteCommandsTest {
     }
 
     @Test
+    void aBackupWhoseReplyIsLostFindsItsOwnFolder() throws Exception {
+        Path copy = folder.resolve("copy");
+        try (FaultyLink link = link().before("CALL backup(", FaultyLink.HeldRequest::cutOffTheClient)
+                .before("CALL backup(", second -> {
+                    while (!Files.exists(copy)) {
+                        Thread.sleep(10);
+                    }
+                })) {
+            assertEquals(0, through(link, "backup", "--out", "file://" + copy));
+        }
+    }
+
+    @Test
+    void onlyItsOwnGatewayCanSayThatARestoreFailed() throws Exception {
+        assertEquals(2, run("restore", "file://" + folder));
+        try (FaultyLink link = link().before("CALL restore(", FaultyLink.HeldRequest::cutOffTheClient)) {
+            assertEquals(4, through(link, "restore", "file://" + folder));
+        }
+    }
+
+    @Test
+    void aDownloadRepeatsItsUnpinIfTheGatewayIsLost() throws Exception {
+        CountDownLatch repeated = new CountDownLatch(1);
+        try (FaultyLink link = link().before("CALL unpin(", FaultyLink.HeldRequest::cutOffTheClient)
+                .before("CALL unpin(", second -> repeated.countDown())) {
+            assertEquals(0, through(link, "backup", "--version", 1, "--out", folder.resolve("copy")));
+            assertEquals(0, repeated.getCount());
+        }
+    }
+
+    @Test
     void csvOptionsReachTheGateway() throws Exception {
         String source = "days=" + write("days.csv", "id;day\n1;01/02/2026\n");
         assertEquals(2, run("load", source));

@@ -1,6 +1,7 @@
 package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
@@ -19,7 +20,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
@@ -56,22 +56,41 @@ public record Backup(Path folder, Configuration hadoop) {
     }
 
     /** The folder is put together under a hidden name, and appears only when it is whole and durable. */
-    public void write(Inventory inventory, IOFunction<String, InputStream> source) {
+    public void write(Inventory inventory, IOFunction<String, InputStream> source, String requestId) {
         requireFree();
         StoreDisk parent = disk(folder.getParent());
-        String draft = "./.%s.%s.partial".formatted(folder.getName(), UUID.randomUUID());
+        BackupDrafts drafts = new BackupDrafts(parent, folder.getName());
+        String draft = drafts.newName();
         try (Closeable tidying = () -> parent.delete(draft)) {
+            drafts.begin(draft, requestId);
             inventory.copy(source, parent, name -> draft + "/" + name);
             inventory.markAbsent(parent, draft + "/" + VersionHistory.EXPIRED);
             parent.write(draft + "/" + MARK, Long.toString(inventory.latest()).getBytes(US_ASCII));
             parent.sync(draft);
-            if (!parent.renameFolder(draft, "./" + folder.getName())) {
+            if (!drafts.isIntact(draft)) {
+                throw new IOException("a later backup has removed its unfinished copy");
+            } else if (!parent.renameFolder(draft, "./" + folder.getName())) {
                 throw taken();
             }
             parent.sync(".");
         } catch (IOException failure) {
             throw new CodedException(
                     ErrorCode.FAILED, "The backup to %s has failed: %s".formatted(folder, failure), failure);
+        }
+    }
+
+    /** What the folder holds, if an attempt at this request has completed it. It is then durable. */
+    Optional<Inventory> writtenFor(String requestId) {
+        StoreDisk copy = disk(folder);
+        try {
+            if (!LocationParser.fileSystemOf(folder, hadoop).exists(copy.path(BackupDrafts.REQUEST))
+                    || !new String(copy.read(BackupDrafts.REQUEST), UTF_8).equals(requestId)) {
+                return Optional.empty();
+            }
+            disk(folder.getParent()).sync(".");
+            return Optional.of(inventory(copy, new VersionHistory(copy), Optional.empty()));
+        } catch (IOException failure) {
+            throw copy.unavailable(failure);
         }
     }
 

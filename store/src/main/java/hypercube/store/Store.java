@@ -118,17 +118,29 @@ public final class Store {
 
     /** Copies one version, or all that can be read now. Loads and expiry may go on meanwhile. */
     public Inventory backUp(Optional<Long> version, Backup backup) {
+        return backUp(version, backup, UUID.randomUUID().toString());
+    }
+
+    /** A repeat with the same id finds the backup that an earlier attempt has completed, even one that ends meanwhile. */
+    public Inventory backUp(Optional<Long> version, Backup backup, String requestId) {
         for (String own : List.of(
                 LoadTransaction.DATA, VersionHistory.VERSIONS, VersionHistory.EXPIRED, "drafts", "leases", "spool")) {
             if ((backup.folder() + "/").startsWith(disk.path(own) + "/")) {
                 throw new CodedException(ErrorCode.BAD_OPTION, "A backup cannot lie among the store's own files.");
             }
         }
-        return whilePinned(version, versions -> {
-            Inventory inventory = Inventory.of(versions, history, snapshots.get());
-            backup.write(inventory, this::open);
-            return inventory;
-        });
+        try {
+            backup.requireFree();
+            return whilePinned(version, versions -> {
+                Inventory inventory = Inventory.of(versions, history, snapshots.get());
+                backup.write(inventory, this::open, requestId);
+                return inventory;
+            });
+        } catch (CodedException failure) {
+            return backup.writtenFor(requestId)
+                    .filter(written -> version.orElse(written.latest()) == written.latest())
+                    .orElseThrow(() -> failure);
+        }
     }
 
     /** For a backup that another process writes: lists its files, and keeps them as {@link #keep} does. */

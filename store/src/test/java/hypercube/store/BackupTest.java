@@ -7,13 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.core.error.ErrorCode;
 import java.io.File;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -189,6 +197,72 @@ class BackupTest {
         assertEquals(
                 List.of("[1]"),
                 Fixture.at(folder.resolve("copy").toString(), folder).rows("FROM t"));
+    }
+
+    @Test
+    void aRepeatedBackupFindsItsOwnFolderAndNoOther() {
+        Inventory first = it.store().backUp(Optional.empty(), backupAt("copy"), "mine");
+        load(it.store(), 3);
+        Inventory again = anotherProcess().backUp(Optional.empty(), backupAt("copy"), "mine");
+        assertEquals(first, again);
+        assertFails(
+                ErrorCode.OUTPUT_EXISTS,
+                "already exists",
+                () -> it.store().backUp(Optional.empty(), backupAt("copy"), "other"));
+        assertFails(
+                ErrorCode.OUTPUT_EXISTS,
+                "already exists",
+                () -> it.store().backUp(Optional.of(1L), backupAt("copy"), "mine"));
+    }
+
+    @Test
+    void aBackupRemovesWhatDeadOnesLeft() throws IOException {
+        leaveDraft("copy", Duration.ZERO);
+        leaveDraft("monday", Duration.ofDays(2));
+        Path busy = leaveDraft("slow", Duration.ofDays(2));
+        Files.createFile(busy.resolve("data/load/new.parquet"));
+        it.store().backUp(Optional.empty(), backupAt("copy"));
+        assertEquals(
+                Set.of("copy", busy.getFileName().toString()),
+                Set.of(folder.resolve("backups").toFile().list()));
+    }
+
+    @Test
+    void aBackupWhoseDraftWasRemovedPublishesNothing() throws IOException {
+        Inventory whole = it.store().listForBackup(Optional.of(1L), "held", Duration.ofMinutes(5));
+        Inventory one = new Inventory(1, List.of(), whole.files().tailMap("versions/1"));
+        assertEquals(1, one.files().size());
+        Backup copy = backupAt("copy");
+        IOFunction<String, InputStream> broken = name -> {
+            throw new IOException("the rival fails too");
+        };
+        IOFunction<String, InputStream> overtaken =
+                name -> new FilterInputStream(it.store().open(name)) {
+                    @Override
+                    public void close() throws IOException {
+                        super.close();
+                        assertFails(ErrorCode.FAILED, "the rival fails too", () -> copy.write(one, broken, "rival"));
+                    }
+                };
+        assertFails(ErrorCode.FAILED, "a later backup", () -> copy.write(one, overtaken, "first"));
+        assertEquals(List.of(), List.of(folder.resolve("backups").toFile().list()));
+    }
+
+    private Backup backupAt(String name) {
+        return Backup.at(
+                folder.resolve("backups").resolve(name).toString(), it.disk().hadoop());
+    }
+
+    private Path leaveDraft(String name, Duration age) throws IOException {
+        Path draft = folder.resolve("backups/.%s.%s.partial".formatted(name, UUID.randomUUID()));
+        Files.createFile(Files.createDirectories(draft.resolve("data/load")).resolve("old.parquet"));
+        Files.writeString(draft.resolve("request"), "dead");
+        try (Stream<Path> files = Files.walk(draft)) {
+            for (Path file : files.toList()) {
+                Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(age)));
+            }
+        }
+        return draft;
     }
 
     private void load(Store into, int day) {

@@ -114,7 +114,7 @@ class StatementRacesTest {
         it.replace("t=" + more);
         assertEquals(List.of(2L, 3L), it.store().expire(ONLY_THE_LATEST).held());
         Backup backup = backupAt("a: [copy]");
-        backup.write(listed, it.store()::open);
+        backup.write(listed, it.store()::open, "held");
 
         Fixture restored = Fixture.at(folder.resolve("restored").toString(), folder);
         restored.store().restore(backup, Optional.empty());

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -37,12 +38,12 @@ public record BackupRequest(String folder, Optional<Long> version) {
 
     public Copied backUp(FailoverSession gateways) {
         if (LocationParser.isUrl(folder)) {
-            return call("backup", "out", folder, gateways);
+            return backUpAtGateway(folder, gateways);
         }
         Backup backup = Backup.at(LocationParser.onDisk(folder).toString(), new Configuration());
         backup.requireFree();
         return gateways.seeLocalFiles()
-                ? call("backup", "out", backup.folder().toString(), gateways)
+                ? backUpAtGateway(backup.folder().toString(), gateways)
                 : download(backup, gateways);
     }
 
@@ -51,11 +52,20 @@ public record BackupRequest(String folder, Optional<Long> version) {
         if (!LocationParser.isUrl(folder) && !Files.isDirectory(Path.of(folder))) {
             throw new CodedException(ErrorCode.FILE_NOT_FOUND, folder + " is not a folder.");
         }
-        return call("restore", "url", source.locate(gateways).url(), gateways);
+        return call("restore", withVersion("url", source.locate(gateways).url()), "Run it again.", gateways);
     }
 
-    private Copied call(String procedure, String parameter, String url, FailoverSession gateways) {
-        Row copied = gateways.withFailover(gateway -> gateway.call(procedure, withVersion(parameter, url)))
+    private Copied backUpAtGateway(String url, FailoverSession gateways) {
+        Map<String, Object> arguments = new HashMap<>(withVersion("out", url));
+        arguments.put("key", UUID.randomUUID().toString());
+        return call(
+                "backup", arguments, "If its folder has appeared, it is complete. Otherwise run it again.", gateways);
+    }
+
+    private static Copied call(
+            String procedure, Map<String, Object> arguments, String advice, FailoverSession gateways) {
+        Row copied = new RepeatableWrite(procedure, advice)
+                .send(gateways, gateway -> {}, gateway -> gateway.call(procedure, arguments))
                 .get(0);
         return new Copied("complete", copied.getLong(0), copied.getLong(1), copied.getInt(2));
     }
@@ -69,14 +79,17 @@ public record BackupRequest(String folder, Optional<Long> version) {
             Inventory inventory = Json.read(listed.getString(0), Inventory.class);
             var begun = new AtomicInteger();
             int files = inventory.files().size();
-            backup.write(inventory, name -> {
-                gateways.progress()
-                        .show(begun.getAndIncrement() / (double) files, "copying %,d files".formatted(files));
-                return open(name, gateways);
-            });
+            backup.write(
+                    inventory,
+                    name -> {
+                        gateways.progress()
+                                .show(begun.getAndIncrement() / (double) files, "copying %,d files".formatted(files));
+                        return open(name, gateways);
+                    },
+                    pin);
             return new Copied("complete", inventory.latest(), inventory.versions(), files);
         } finally {
-            BackgroundThreads.run(() -> gateways.current().call("unpin", Map.of("name", pin)))
+            BackgroundThreads.run(() -> gateways.withFailover(gateway -> gateway.call("unpin", Map.of("name", pin))))
                     .exceptionally(leftToLapse -> null)
                     .join();
         }

@@ -1,14 +1,10 @@
 package hypercube.cli.client;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.gateway.CodedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.spark.sql.Row;
@@ -38,9 +34,7 @@ public record KeyedRequest(String key, Optional<Long> ifVersion) {
     }
 
     /**
-     * Returns the answer once the version is saved. An attempt that has been sent is in doubt until a gateway gives the
-     * version, or the attempt's own gateway answers that nothing was published. Doubt that remains is thrown as
-     * OUTCOME_UNKNOWN.
+     * Returns the answer once the version is saved. {@link RepeatableWrite} says when the outcome is unknown.
      *
      * @param noun what the request is called in messages
      * @param prepare readies each gateway's session, and publishes nothing
@@ -52,34 +46,13 @@ public record KeyedRequest(String key, Optional<Long> ifVersion) {
             ProgressWatcher watcher,
             Consumer<GatewaySession> prepare,
             BiFunction<GatewaySession, Map<String, Object>, T> request) {
-        var inDoubt = new AtomicBoolean();
-        try {
-            return gateways.withFailover(gateway -> {
-                prepare.accept(gateway);
-                var id = UUID.randomUUID().toString();
-                var arguments = new HashMap<String, Object>(Map.of("key", key, "id", id));
-                ifVersion.ifPresent(version -> arguments.put("if_version", version));
-                try {
-                    return watcher.follow(gateway, id, () -> request.apply(gateway, arguments));
-                } catch (RuntimeException failed) {
-                    if (!GatewaySession.isAnswer(failed)) {
-                        inDoubt.set(true);
-                        if (!gateways.isEmbedded()) {
-                            gateway.giveUp("its answer to a %s did not arrive".formatted(noun));
-                        }
-                    }
-                    throw failed;
-                }
-            });
-        } catch (RuntimeException thrown) {
-            var failure = CodedFailure.of(thrown);
-            if (inDoubt.get() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
-                throw new CodedException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "The %s may have been saved. Repeat it with --key %s, which %s it only once. (%s)"
-                                .formatted(noun, key, noun.equals("load") ? "loads" : "makes", failure.message()));
-            }
-            throw failure.exception();
-        }
+        String advice = "Repeat it with --key %s, which %s it only once."
+                .formatted(key, noun.equals("load") ? "loads" : "makes");
+        return new RepeatableWrite(noun, advice).send(gateways, prepare, gateway -> {
+            var id = UUID.randomUUID().toString();
+            var arguments = new HashMap<String, Object>(Map.of("key", key, "id", id));
+            ifVersion.ifPresent(version -> arguments.put("if_version", version));
+            return watcher.follow(gateway, id, () -> request.apply(gateway, arguments));
+        });
     }
 }

@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 
@@ -30,11 +31,13 @@ final class BackupProcedures {
     static final List<Procedure> ALL = List.of(
             new Procedure(
                     "backup",
-                    "Copies the store, or one version, to a folder that the cluster can write.",
+                    "Copies the store, or one version, to a folder that the cluster can write. It may be repeated with its key.",
                     OPERATOR,
-                    List.of(required("out", StringType), VERSION),
+                    List.of(required("out", StringType), VERSION, optional("key", StringType)),
                     call -> audited(
-                            call, "out", backup -> store(call).backUp(call.find("version", Long.class), backup))),
+                            call,
+                            "out",
+                            backup -> store(call).backUp(call.find("version", Long.class), backup, key(call)))),
             new Procedure(
                     "restore",
                     "Fills an empty store from a backup, or from one of its versions.",
@@ -89,6 +92,10 @@ final class BackupProcedures {
             byte[] bytes = in.readNBytes(CHUNK_BYTES);
             return ProcedureResult.row("bytes BINARY, is_last BOOLEAN", bytes, bytes.length < CHUNK_BYTES);
         }
+    }
+
+    private static String key(ProcedureCall call) {
+        return call.find("key", String.class).orElseGet(() -> UUID.randomUUID().toString());
     }
 
     private static Store store(ProcedureCall call) {
