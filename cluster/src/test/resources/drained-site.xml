@@ -3,4 +3,8 @@
     <name>dfs.hosts.exclude</name>
     <value>${hypercube.test.drained}</value>
   </property>
+  <property>
+    <name>dfs.namenode.lease-hard-limit-sec</name>
+    <value>${hypercube.test.lease}</value>
+  </property>
 </configuration>

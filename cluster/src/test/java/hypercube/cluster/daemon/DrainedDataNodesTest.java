@@ -41,6 +41,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DrainedDataNodesTest {
     private static final String LIST_PROPERTY = "hypercube.test.drained";
     private static final String LEASE_LIMIT = "dfs.namenode.lease-hard-limit-sec";
+    private static final String LEASE_PROPERTY = "hypercube.test.lease";
+    private static final String HADOOPS_LIMIT = "1200";
+    private static final int BLOCK_BYTES = 1 << 20;
 
     @TempDir
     private Path folder;
@@ -54,11 +57,12 @@ class DrainedDataNodesTest {
         InProcessHdfs.prepare();
         Path list = HdfsSettings.drainedList(context(""));
         Files.createDirectories(list.getParent());
-        // A NameNode looks the list's name up anew on the class path each time.
+        // A NameNode looks up the limit of leases and the list's name on the class path, whatever settings it is given.
+        System.setProperty(LEASE_PROPERTY, settingsOfOurNameNode().get(LEASE_LIMIT, HADOOPS_LIMIT));
         System.setProperty(LIST_PROPERTY, Files.createFile(list).toString());
+        HdfsConfiguration.init();
         Configuration.addDefaultResource("drained-site.xml");
         settings = new HdfsConfiguration();
-        settings.set(LEASE_LIMIT, settingsOfOurNameNode().get(LEASE_LIMIT, settings.get(LEASE_LIMIT)));
         settings.set("fs.defaultFS", "hdfs://" + InProcessHdfs.ANY_PORT);
         settings.set("dfs.namenode.http-address", InProcessHdfs.ANY_PORT);
         settings.set("dfs.namenode.name.dir", folder.resolve("namenode").toUri().toString());
@@ -92,10 +96,13 @@ class DrainedDataNodesTest {
 
     @Test
     void aFileThatADeadWriterLeftOpenDoesNotHoldUpADrain() throws Exception {
+        DatanodeDescriptor leaving =
+                namenode.getNamesystem().getBlockManager().getDatanodeManager().getDatanode(datanode.getDatanodeUuid());
         try (DFSClient writer = new DFSClient(namenode.getNameNodeAddress(), settings)) {
-            DFSOutputStream file = (DFSOutputStream) writer.create("/open", true, (short) 1, 1 << 20);
-            file.write(new byte[100]);
+            DFSOutputStream file = (DFSOutputStream) writer.create("/open", true, (short) 1, BLOCK_BYTES);
+            file.write(new byte[BLOCK_BYTES]);
             file.hsync();
+            InProcessHdfs.await("the finished copy", Duration.ofSeconds(90), () -> leaving.numBlocks() == 1);
             writer.closeAllFilesBeingWritten(true);
         }
         DataNode heir = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("heir"));
@@ -104,15 +111,12 @@ class DrainedDataNodesTest {
             NodeContext context = context("port.namenode = "
                     + namenode.getNameNodeAddress().getPort() + "\nport.datanode = " + datanode.getXferPort());
             new DrainedDataNodes(context, machine -> true).tell(List.of(context.machine()));
-            DatanodeDescriptor leaving = namenode.getNamesystem()
-                    .getBlockManager()
-                    .getDatanodeManager()
-                    .getDatanode(datanode.getDatanodeUuid());
             assertTrue(leaving.isDecommissionInProgress());
 
             ageLeases(Duration.ofSeconds(90));
             InProcessHdfs.await("the drain", Duration.ofSeconds(120), leaving::isDecommissioned);
-            assertEquals(100, namenode.getRpcServer().getFileInfo("/open").getLen());
+            assertEquals(
+                    BLOCK_BYTES, namenode.getRpcServer().getFileInfo("/open").getLen());
         } finally {
             heir.shutdown();
         }
@@ -151,6 +155,7 @@ class DrainedDataNodesTest {
     @AfterEach
     void stop() {
         System.setProperty(LIST_PROPERTY, "");
+        System.setProperty(LEASE_PROPERTY, HADOOPS_LIMIT);
         datanode.shutdown();
         namenode.stop();
     }
