@@ -101,6 +101,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A filter on a date skipped rows in some machines' time zones](bug-date-filter-depends-on-zone.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
 - [A date parameter in October 1582 changed](bug-date-parameter-changes.md)
+- [A gateway that died in a backup left its copy for ever](bug-dead-backup-leaves-its-copy.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
@@ -143,6 +144,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On another site's HDFS, a deposed NameNode hid loads and input](bug-foreign-hdfs-deposed-namenode.md)
 - [`expire` deleted versions that it was told to keep](bug-fraction-cut-to-whole-number.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
+- [One coordinator that could not start kept the cluster down](bug-full-disk-blocks-cold-start.md)
 - [A disk that had been full left a NameNode without images](bug-full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
 - [A coordinator that had been given up stopped the cluster when it returned](bug-given-up-coordinator-returns.md)
@@ -236,6 +238,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
 - [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
+- [A file that a dead writer left open blocked a drain](bug-open-file-blocks-drain.md)
 - [An open shell loaded into a store that the new cluster never read](bug-open-shell-loads-beside-cluster.md)
 - [A test's oracle failed if one stage ended before another](bug-oracle-depends-on-stage-order.md)
 - [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](bug-ordered-listagg-fails.md)
@@ -291,6 +294,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The steps for removing a worker could change the coordinators](bug-removing-a-worker-moves-coordinators.md)
 - [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
 - [A damaged copy was deleted on the strength of two unread ones](bug-repair-trusts-unread-copies.md)
+- [A backup that had succeeded was reported as bad input](bug-repeated-backup-finds-its-own-folder.md)
 - [A load was acknowledged, and its version did not exist](bug-repeated-rename-is-acknowledged-unsaved.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
@@ -361,6 +365,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](bug-time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
+- [A secure cluster could not copy large blocks again](bug-tls-drops-end-of-copy.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
 - [A null-safe comparison with a subquery failed in a join](bug-total-taken-for-a-join-key.md)
 - [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
