@@ -84,6 +84,10 @@ class CsvExactRowsTest {
             "id","memo"~"1",7,~"2",8,                         ! columns ! row,id,memo ! [1,7,null] [2,8,null]
             "name","memo"~"a","Ada",""~"b","Ben",""           ! columns ! row,name,memo ! [a,Ada,] [b,Ben,]
             "name","n"~"Ada",7,~"Ben",8,                      ! columns ! name,n ! [Ada,7] [Ben,8]
+            "acct","memo"~"1","0012",~"2","0013",             ! columns ! row,acct,memo ! [1,0012,null] [2,0013,null]
+            id,memo~1,7,~2,8,                                 ! columns ! row,id,memo ! [1,7,null] [2,8,null]
+            Statement~~src;dst~1;2;~3;4;                      ! columns ! src,dst ! [1,2] [3,4]
+            "id","n"~"1","7",~"2","8",                        ! columns ! id,n ! [1,7] [2,8]
             """)
     void aFileWithTwoReadingsIsRefusedUntilAnOptionChooses(String lines, String option, String value, String rows) {
         assertFails(MALFORMED_CSV, "--" + option, () -> load(REPLACE, Map.of(), lines));
@@ -99,7 +103,7 @@ class CsvExactRowsTest {
             count,25%~1,2                                     ! [1,2]
             ,0,1~0,5,6                                        ! [0,5,6]
             Statement~~src;dst;amount;~1;2;10.50;D            ! [1,2,10.50,D]
-            Statement~~src;dst~1;2;~3;4;                      ! [1,2] [3,4]
+            Statement~~src;dst~1;2;~1;4;                      ! [1,2] [1,4]
             src,dst,~1,2~3,4                                  ! [1,2] [3,4]
             Balances~~account;2026-01-30~1;2.00               ! [1,2.00]
             Account;DE12~Period;March~~src;dst;n~1;2;3        ! [1,2,3]
@@ -121,7 +125,11 @@ class CsvExactRowsTest {
             a,x~b,987654321.99~c,987654321.99~d,987654321.99  ! [b,987654321.99] [c,987654321.99] [d,987654321.99]
             a,vote~b,1~c,-1~d,1~e,1                           ! [b,1] [c,-1] [d,1] [e,1]
             a,w,x,y,z~b,11,1,1,1~c,51,2,2,2~d,31,7,7,         ! [b,11,1,1,1] [c,51,2,2,2] [d,31,7,7,null]
-            "id","n"~"1","7",~"2","8",                        ! [1,7] [2,8]
+            src,dst,n~1,2,5~2,3,6~3,1,                        ! [1,2,5] [2,3,6] [3,1,null]
+            a,n~b,6~c,3~d,2~e,1                               ! [b,6] [c,3] [d,2] [e,1]
+            a,x~b,5.25~c,-5.25~d,123.45~e,123.45~f,1.00       ! [b,5.25] [c,-5.25] [d,123.45] [e,123.45] [f,1.00]
+            a,b,x~c,d,129.99~e,f,129.99~,,129.99              ! [c,d,129.99] [e,f,129.99] [null,null,129.99]
+            id,branch~1,20-01-26~2,40-47-84                   ! [1,20-01-26] [2,40-47-84]
             "name","n"~"Ada",7,~"Ada",8,                      ! [Ada,7] [Ada,8]
             id;x~1;9,-~2;1.100,--~3;-2,50                     ! [1,9.00] [2,1100.00] [3,-2.50]
             id,x~1,9.-~2,100.-                                ! [1,9.00] [2,100.00]
@@ -155,6 +163,11 @@ class CsvExactRowsTest {
             id;x~1;9,- €                      ! unit        ! €                   ! [1,9.00]
             id;x~1;5.1.26~2;13.2.26           ! date_format ! d.M.yy              ! [1,2026-01-05] [2,2026-02-13]
             id;x~1;5.1.26                     ! types       ! x STRING            ! [1,5.1.26]
+            id,x~1,28-01-26~2,01-02-26        ! date_format ! d-M-yy              ! [1,2026-01-28] [2,2026-02-01]
+            id,x~1,01-28-26                   ! date_format ! M-d-yy              ! [1,2026-01-28]
+            id;x~1;offen~2;5.1.26~3;13.2.26   ! types       ! x STRING            ! [1,offen] [2,5.1.26] [3,13.2.26]
+            id,x~1,9.~2,100.                  ! types       ! x DOUBLE            ! [1,9.0] [2,100.0]
+            id,x~1,-9.~2,2.5                  ! types       ! x DOUBLE            ! [1,-9.0] [2,2.5]
             id;x~1;SFr. 9.50                  ! unit        ! SFr.                ! [1,9.50]
             id;x~1;9,50 руб.                  ! unit        ! руб.                ! [1,9.50]
             id;x~1;30. Jan 2026               ! date_format ! d. MMM yyyy         ! [1,2026-01-30]
@@ -168,6 +181,40 @@ class CsvExactRowsTest {
         assertFails(MALFORMED_CSV, "--" + option.replace('_', '-'), () -> load(REPLACE, Map.of(), lines));
         load(REPLACE, Map.of(option, value), lines);
         assertEquals(rows, rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            a,b,x~c,d,10~c,e,20~c,,30~f,d,5~f,,5~,,35               ! skip   ! |*|*,*||* ! 3
+            a,b,x~,,35~c,,30~c,d,10~c,e,20~f,,5~f,d,5               ! skip   ! |*|*,*||* ! 3
+            a,b,x~c,d,1.25~c,,1.25~,,3.75~e,d,2.50~e,,2.50~,d,3.75  ! skip   ! |*|*,*||* ! 2
+            a,b,x~c,d,1.25~c,e,2.50~c,ALL,3.75~ALL,ALL,3.75         ! skip   ! ALL|*|*,*|ALL|* ! 2
+            a,b,x~c,d,1.25~c,e,2.50~c,,3.75~f,d,5.00~f,,5.00        ! skip   ! *||*      ! 3
+            a,b,c,x~d,e,f,1.25~d,e,g,2.50~d,e,,3.75~d,,,3.75~,,,3.75 ! skip  ! |*|*|*,*||*|*,*|*||* ! 2
+            a,x~,60~b,10~c,20~d,30                                  ! skip   ! |*        ! 3
+            ,a,x~0,b,10~1,c,20~2,d,30~3,,60                         ! footer ! 1         ! 3
+            x,a~1.25,b~2.50,c~3.75,                                 ! footer ! 1         ! 2
+            a,b,x~c,d,10~e,f,20~g,h,30~ALL,ALL,60                   ! footer ! 1         ! 3
+            a,b,x~c,d,100.25~e,f,20.50~g,h,3.00~ceg,dfh,123.75      ! footer ! 1         ! 3
+            a,x~b,10~c,20~d,60~Average,30~Total,90                  ! footer ! 2         ! 3
+            a,x~b,10~c,20~d,60~mean,30~std,26.46                    ! footer ! 2         ! 3
+            a,b,x~c,d,10~e,f,20~g,h,40~,,23.3333                    ! footer ! 1         ! 3
+            ,x,x~,sum,mean~payee,,~Ada,3.0,1.5~Ben,8.0,4.0          ! header ! 1-3       ! 2
+            payee,amount^^~,EUR^^~A,1.5^^~B,2.5^^~                  ! header ! 1-3       ! 2
+            """)
+    void theValueThatARefusalNamesLeavesOnlyTheRows(String lines, String option, String value, int rows) {
+        String file = lines.replace('^', '\r');
+        String named = "--" + option + " " + (option.equals("skip") ? "'" + value + "'" : value);
+        assertFails(MALFORMED_CSV, named, () -> load(REPLACE, Map.of(), file));
+        assertEquals(rows, load(REPLACE, Map.of(option, value), file).rows());
+    }
+
+    @Test
+    void rowNamesLoadWithTheOptionsThatTheirRefusalNames() {
+        String lines = "src,dst~a,1,2~b,3,4";
+        assertFails(MALFORMED_CSV, "--header 1 and --columns with 3 names", () -> load(REPLACE, Map.of(), lines));
+        load(REPLACE, Map.of("header", "1", "columns", "row,src,dst"), lines);
+        assertEquals("[a,1,2] [b,3,4]", rows());
     }
 
     @Test
@@ -363,9 +410,9 @@ class CsvExactRowsTest {
     }
 
     @Test
-    @KnownIssue(name = "csv-unquoted-row-names", failsWith = MISREAD)
-    void rowNamesWithoutQuotesShiftNoColumn() {
-        assertExactOrRefused("[1,7,null] [2,8,null]", "id,memo~1,7,~2,8,");
+    @KnownIssue(name = "csv-summary-of-other-rows", failsWith = MISREAD)
+    void aMeanOfRowsThatTheFileLacksIsNoRow() {
+        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~All,49.2");
     }
 
     @Test

@@ -50,6 +50,9 @@ public final class RandomCsvExport {
 
     private record Dialect(char delimiter, char decimalMark, boolean grouped, String dates) {}
 
+    /** The loader judges a file's header by this many records, or by those above a quote that it cannot read. */
+    private static final int SAMPLED_RECORDS = 200;
+
     private final Random random;
     private final List<Column> columns = new ArrayList<>(List.of(Column.values()));
     private final List<String> texts = new ArrayList<>();
@@ -57,6 +60,8 @@ public final class RandomCsvExport {
     private final List<Path> files = new ArrayList<>();
     private final List<Dialect> dialects = new ArrayList<>();
     private final Map<String, String> truth = new TreeMap<>();
+    private final Map<String, String> firstFieldOfRow = new HashMap<>();
+    private final List<Boolean> likeRowNames = new ArrayList<>();
     private final String quotes;
     private final String lineEnd;
     private final boolean quotesAll;
@@ -129,7 +134,10 @@ public final class RandomCsvExport {
                 assertTrue(title != 5 || given.containsKey("header"), () -> "A table was left out of " + texts);
                 return;
             } catch (CodedException refusal) {
-                assertFalse(hasOneReading(), () -> "Refused: " + refusal.reason() + " " + texts);
+                boolean doubtsRowNames = refusal.reason().contains("or ends with a delimiter");
+                assertTrue(
+                        doubtsRowNames ? chosen.stream().anyMatch(likeRowNames::get) : !hasOneReading(),
+                        () -> "Refused: " + refusal.reason() + " " + texts);
                 Map<String, String> named = new HashMap<>(described);
                 named.keySet()
                         .removeIf(option -> given.containsKey(option)
@@ -146,13 +154,12 @@ public final class RandomCsvExport {
         }
     }
 
-    /** Whether the files have none of the traits that may leave a doubt. */
+    /** Whether the files have none of the traits that may leave a doubt, apart from {@link #isLikeRowNames}. */
     public boolean hasOneReading() {
         return hasHeader
                 && quotes.equals("doubled")
                 && !hasSubtotals
                 && !repeatsHeader
-                && !isLikeRowNames()
                 && footer != 3
                 && (title < 4 || (title == 4 && columns.size() > 2))
                 && (title < 2 || columns.stream().anyMatch(column -> !column.type.equals("STRING")))
@@ -162,11 +169,18 @@ public final class RandomCsvExport {
                 && texts.stream().noneMatch(text -> text.contains("\\\\server") || text.contains("Total for"));
     }
 
-    /** R writes the same bytes for named rows of text whose last column is empty. */
-    private boolean isLikeRowNames() {
-        return quotesAll
+    /** R writes the same fields for rows that have distinct names and an empty last column. */
+    private boolean isLikeRowNames(List<String> lines) {
+        List<String> names = lines.stream()
+                .filter(line -> line.chars().anyMatch(Character::isLetterOrDigit))
+                .limit(SAMPLED_RECORDS)
+                .takeWhile(line -> quotes.equals("doubled") || !(line.contains("\"Rent for") || line.contains("\\\"")))
+                .filter(firstFieldOfRow::containsKey)
+                .map(firstFieldOfRow::get)
+                .toList();
+        return hasHeader
                 && rowsEndWithDelimiter
-                && columns.stream().skip(1).allMatch(column -> column.type.equals("STRING"));
+                && names.stream().filter(StringUtils::isNotEmpty).distinct().count() == names.size();
     }
 
     private Map<String, String> optionsOf(List<Integer> chosen) {
@@ -215,9 +229,6 @@ public final class RandomCsvExport {
                         .toList());
         int lastTitle = lines.size() - (title == 1 ? 1 : 0);
         truth.put("header", String.valueOf(hasHeader ? lines.size() + 1 : lastTitle));
-        if (!hasHeader || isLikeRowNames()) {
-            truth.put("columns", columns.stream().map(Column::name).collect(Collectors.joining(",")));
-        }
         if (hasHeader) {
             lines.add(header);
         } else if (title == 1) {
@@ -251,6 +262,10 @@ public final class RandomCsvExport {
             lines.add(margin(dialect, List.of()));
         }
         truth.put("footer", String.valueOf(lines.size() - end));
+        likeRowNames.add(isLikeRowNames(lines));
+        if (!hasHeader || likeRowNames.contains(true)) {
+            truth.put("columns", columns.stream().map(Column::name).collect(Collectors.joining(",")));
+        }
         truth.put("quotes", quotes);
         truth.put("skip", "Subtotal");
         if (columns.contains(Column.memo) && hasHeader) {
@@ -310,8 +325,11 @@ public final class RandomCsvExport {
     }
 
     private String rowLine(Dialect dialect, List<Object> row) {
-        return line(dialect, row.stream().map(value -> spelled(dialect, value)).toList())
-                + (rowsEndWithDelimiter ? dialect.delimiter : "");
+        String line =
+                line(dialect, row.stream().map(value -> spelled(dialect, value)).toList())
+                        + (rowsEndWithDelimiter ? dialect.delimiter : "");
+        firstFieldOfRow.put(line, spelled(dialect, row.get(0)));
+        return line;
     }
 
     private static String spelled(Dialect dialect, Object value) {

@@ -33,6 +33,7 @@ final class CsvColumnProfile implements Serializable {
     private static final Pattern MILLIONS = Pattern.compile("-?[1-9]\\d{0,2}(?:\\.\\d{3}){2,12}");
     private static final Pattern CODE_OR_AMOUNT =
             Pattern.compile("\\([1-9]\\d*\\)|[1-9]\\d*-|\\d+ [\\d ]+|" + MILLIONS);
+    private static final Pattern NUMBER_OR_ORDINAL = Pattern.compile("-?(?:0|[1-9]\\d*)\\.");
     private static final Pattern DOTTED_PHONE = Pattern.compile("\\+[1-9]\\d{0,2}\\.\\d{7,14}");
 
     /** A spreadsheet's numbers for the days from 1982 to 2064. Only the column's name can tell them from other numbers. */
@@ -55,6 +56,12 @@ final class CsvColumnProfile implements Serializable {
     /** Those of the texts that are written like {@code 5.1.26}. */
     private long shortDates;
 
+    /** Those of the texts that have no digit. */
+    private long words;
+
+    /** Where the header starts in the file of the first text or truth value; 0 if it has none. */
+    private long headerLine;
+
     private long booleans;
     private boolean hasFractionsOrDates;
     private boolean mayBeSerialDates;
@@ -63,9 +70,11 @@ final class CsvColumnProfile implements Serializable {
     private CsvCell firstBoolean;
     private CsvCell firstText;
     private CsvCell firstCode;
+    private CsvCell firstShortDate;
 
-    CsvColumnProfile(String name, List<CsvNotation> notations) {
+    CsvColumnProfile(String name, List<CsvNotation> notations, long headerLine) {
         this.name = name;
+        this.headerLine = headerLine;
         this.spelling = new CsvSpelling(notations);
         this.mayBeSerialDates = NAME_OF_DATES.matcher(name).find();
     }
@@ -106,7 +115,11 @@ final class CsvColumnProfile implements Serializable {
         values += later.values;
         texts += later.texts;
         shortDates += later.shortDates;
+        words += later.words;
         booleans += later.booleans;
+        if (firstText == null && (later.firstText != null || firstBoolean == null)) {
+            headerLine = later.headerLine;
+        }
         mayBeSerialDates &= later.mayBeSerialDates;
         hasFractionsOrDates |= later.hasFractionsOrDates;
         firstNumber = firstNonNull(firstNumber, later.firstNumber);
@@ -114,6 +127,7 @@ final class CsvColumnProfile implements Serializable {
         firstBoolean = firstNonNull(firstBoolean, later.firstBoolean);
         firstText = firstNonNull(firstText, later.firstText);
         firstCode = firstNonNull(firstCode, later.firstCode);
+        firstShortDate = firstNonNull(firstShortDate, later.firstShortDate);
     }
 
     /**
@@ -122,8 +136,8 @@ final class CsvColumnProfile implements Serializable {
      * @param wholeNumbers whether those count, which may as well be identifiers
      */
     Optional<CsvCell> valueThatIsNoText(boolean wholeNumbers) {
-        if (hasOnlyShortDatesAsText()) {
-            return Optional.of(firstText);
+        if (mayBeShortDates()) {
+            return Optional.of(firstShortDate);
         }
         boolean mostly = values > texts + booleans && (hasFractionsOrDates || (wholeNumbers && firstCode == null));
         return Optional.ofNullable(firstNonNull(firstNumber, spelling.isPlain() ? null : firstDate))
@@ -132,8 +146,13 @@ final class CsvColumnProfile implements Serializable {
 
     /** @param spelled the types that hold the values whose reading depends on their file's notation */
     DataType type(Supplier<CsvTypeInference> spelled, Consumer<String> notes) {
-        if (hasOnlyShortDatesAsText()) {
-            throw firstText.refusedUnlessText("may be a date. Give --date-format, such as d.M.yy");
+        if (mayBeShortDates()) {
+            throw firstShortDate.refusedUnlessText("may be a date. Give --date-format, such as "
+                    + (firstShortDate.text().contains("-") ? "d-M-yy" : "d.M.yy"));
+        } else if (firstCode != null
+                && values > texts
+                && NUMBER_OR_ORDINAL.matcher(firstCode.text()).matches()) {
+            throw firstCode.refusedUnlessText("may be a number or an ordinal. Give " + firstCode.typeOption("DOUBLE"));
         } else if (firstCode != null && !hasFractionsOrDates) {
             return typeBesideCodes(notes);
         } else if (firstText != null || (firstBoolean != null && values > 0)) {
@@ -167,9 +186,10 @@ final class CsvColumnProfile implements Serializable {
         return type;
     }
 
-    private boolean hasOnlyShortDatesAsText() {
+    private boolean mayBeShortDates() {
         return shortDates > 0
-                && shortDates == texts
+                && shortDates >= words
+                && shortDates + words == texts
                 && firstNumber == null
                 && !NAME_OF_VERSIONS.matcher(name).find();
     }
@@ -227,7 +247,11 @@ final class CsvColumnProfile implements Serializable {
         CsvOptions options = cell.file().options();
         if (CsvValue.meansMissing(text)) {
             return;
-        } else if (!StringUtils.containsAny(text, "0123456789") || isOneMoreWord(text, options)) {
+        } else if (!CsvNameEvidence.hasDigits(text)) {
+            words++;
+            countText(cell);
+            return;
+        } else if (isOneMoreWord(text, options)) {
             countText(cell);
             return;
         }
@@ -248,7 +272,10 @@ final class CsvColumnProfile implements Serializable {
             values++;
             hasFractionsOrDates = true;
         } else {
-            shortDates += CsvLookalikes.mayBeAShortDate(text) ? 1 : 0;
+            if (CsvLookalikes.mayBeAShortDate(text)) {
+                shortDates++;
+                firstShortDate = firstNonNull(firstShortDate, cell);
+            }
             countText(cell);
         }
     }
@@ -272,7 +299,7 @@ final class CsvColumnProfile implements Serializable {
                 || CsvDateNotation.hasUnclearZone(text, options);
     }
 
-    private static CodedException textAmongValues(CsvCell cell) {
+    private CodedException textAmongValues(CsvCell cell) {
         String text = cell.text();
         CsvOptions options = cell.file().options();
         if (CsvLookalikes.hasUnit(text)) {
@@ -291,7 +318,7 @@ final class CsvColumnProfile implements Serializable {
         String header = line > LAST_LIKELY_HEADER_LINE || line == 1
                 ? ""
                 : " give --header %d if this line has the names or --header %d-%d if it has their units,"
-                        .formatted(line, line - 1, line);
+                        .formatted(line, headerLine > 0 ? headerLine : line - 1, line);
         return cell.refusedUnlessText(
                 "is text among numbers or dates. Correct it,%s leave its row out with --skip or --footer, read it as NULL with --nulls %s"
                         .formatted(header, cell.quoted()));

@@ -1,15 +1,12 @@
 package hypercube.store.input;
 
-import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The names of a CSV file's columns, and where its rows begin.
@@ -26,7 +23,7 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
         return new CsvHeader(0, 0, names.size(), List.of(), names);
     }
 
-    static CsvHeader of(CsvSample sample, Set<String> knownNames, Consumer<String> notes) throws IOException {
+    static CsvHeader of(CsvSample sample, Set<String> knownNames, Consumer<String> notes) {
         CsvFile file = sample.file();
         if (sample.usualWidth() > CsvSplitter.MOST_COLUMNS) {
             throw file.tooWide(sample.lines().get(0).number());
@@ -61,7 +58,7 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
                             .formatted(top.width(), sample.dialect().shown(), names.size()));
         } else if (absent) {
             return new CsvHeader(0, width > 1 ? top.number() - 1 : 0, width, List.of(), names);
-        } else if (width > top.width() && file.options().columns().isEmpty() && mayHaveRowNames(sample, top, rows)) {
+        } else if (width > top.width() && file.options().columns().isEmpty() && mayHaveRowNames(rows, width)) {
             throw file.malformed(
                     rows.get(0).number(),
                     ("it has one field more than the header, so it starts with a row's name, as R writes them, or ends with"
@@ -109,28 +106,13 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
         return rowsEndWithDelimiter || headerEndsWithDelimiter || replaced ? usual : top.width();
     }
 
-    /** R quotes its header and its rows' distinct names. Unlike a writer that quotes every field, it leaves numbers bare. */
-    private static boolean mayHaveRowNames(CsvSample sample, CsvLine top, List<CsvLine> rows) throws IOException {
-        Set<Long> starts = Stream.concat(Stream.of(top), rows.stream())
-                .map(CsvLine::number)
-                .collect(Collectors.toSet());
-        List<String> written = sample.withoutQuotes().lines().stream()
-                .filter(line -> starts.contains(line.number()))
-                .map(line -> String.join("", line.filled()))
-                .toList();
-        boolean quotesNumbers = written.stream()
-                        .allMatch(line -> line.replaceAll("\"[^\"]*\"?", "").isEmpty())
-                && rows.stream()
-                        .flatMap(row -> row.filled().stream().skip(1))
-                        .anyMatch(text -> CsvNameEvidence.hasDigits(text) && text.matches("\\P{L}+"));
-        return !quotesNumbers
-                && written.stream().allMatch(line -> line.startsWith("\""))
-                && rows.stream()
-                                .map(row -> row.stripped(0))
-                                .filter(name -> !name.isEmpty())
-                                .distinct()
-                                .count()
-                        == rows.size();
+    /** R gives each row a name of its own. Quotes show nothing, since it may quote all fields, some or none. */
+    private static boolean mayHaveRowNames(List<CsvLine> rows, int width) {
+        Set<String> names = new HashSet<>();
+        return rows.stream()
+                .filter(row -> row.width() == width)
+                .map(row -> row.stripped(0))
+                .allMatch(name -> !name.isEmpty() && names.add(name));
     }
 
     private static void requireNoNul(CsvFile file, CsvLine line) {

@@ -184,11 +184,30 @@ final class CsvHeaderFinder {
                                         top.number(),
                                         isNext
                                                 ? ", --header %d-%d if it has the units"
-                                                        .formatted(top.number(), line.number())
+                                                        .formatted(top.number(), endOfUnits(at, top))
                                                 : "",
                                         line.number()));
             }
         }
+    }
+
+    /** Below a header of several lines, pandas gives the names of its index a line of their own. */
+    private long endOfUnits(int units, CsvLine top) {
+        int last = units;
+        while (last + 1 < lines.size() && (mayBeHeader(last + 1, top, true) || namesIndex(lines.get(last + 1), top))) {
+            last++;
+            if (namesIndex(lines.get(last), top)) {
+                break;
+            }
+        }
+        return lines.get(last).number();
+    }
+
+    private boolean namesIndex(CsvLine line, CsvLine top) {
+        return evidence.hasOnlyNames(line)
+                && IntStream.range(0, top.width())
+                        .allMatch(at ->
+                                line.stripped(at).isEmpty() != top.stripped(at).isEmpty());
     }
 
     /** The line after the header is the first row as a rule, so it takes more to doubt that one. */

@@ -171,17 +171,24 @@ record CsvLayout(
     }
 
     private CodedException wrongWidth(CsvLine line) {
+        boolean mayHaveName = header.firstLine() > 0
+                && line.number() == header.lastLine() + 1
+                && line.width() == header.written().size() + 1;
+        String lastOptions = mayHaveName
+                ? " or --header. If each row starts with its name, as R writes them, give --header %d and --columns with %d names"
+                        .formatted(header.firstLine(), line.width())
+                : ", --header or " + (isNearTheEnd(line) ? footerOption(line) : "--skip");
         return file.malformed(
                 line.number(),
                 ("%s %d fields, and this has %d, when split at %s. It starts with '%s'. Quote a field that holds the"
-                                + " delimiter, or describe the file with --delimiter, --quotes, --header or %s")
+                                + " delimiter, or describe the file with --delimiter, --quotes%s")
                         .formatted(
                                 header.written().size() == header.width() ? "the header has" : "other rows have",
                                 header.width(),
                                 line.width(),
                                 dialect.shown(),
                                 StringUtils.abbreviate(line.stripped(0), 30),
-                                isNearTheEnd(line) ? footerOption(line) : "--skip"));
+                                lastOptions));
     }
 
     /** Blank lines count, as they do for {@code --header}. But a footer of only blank lines is not what anybody means. */

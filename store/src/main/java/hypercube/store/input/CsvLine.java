@@ -34,6 +34,14 @@ record CsvLine(long number, long lastLine, String[] fields) implements Serializa
                 .toList();
     }
 
+    int filledCount() {
+        int count = 0;
+        for (String field : fields) {
+            count += StringUtils.isBlank(field) ? 0 : 1;
+        }
+        return count;
+    }
+
     boolean isComment() {
         return stripped(0).startsWith("#");
     }

@@ -157,7 +157,7 @@ final class CsvLoadPlan {
     }
 
     private CsvColumnProfile profile(String name, int column) {
-        CsvColumnProfile all = new CsvColumnProfile(name, CsvNotation.allowedBy(options));
+        CsvColumnProfile all = new CsvColumnProfile(name, CsvNotation.allowedBy(options), 0);
         IntStream.range(0, files.size()).forEach(file -> all.merge(profileIn(file, column)));
         return all;
     }

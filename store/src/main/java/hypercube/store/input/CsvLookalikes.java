@@ -28,7 +28,8 @@ final class CsvLookalikes {
                     + "(?:19|20)\\d\\d(?: +\\d\\d?:\\d\\d\\S*(?: \\p{Lu}{2,4})?)?");
 
     private static final Pattern DATE_OR_VERSION = Pattern.compile(
-            "(?:0?[1-9]|[12]\\d|3[01])\\.(?:0?[1-9]|1[0-2])\\.\\d\\d(?:,? \\d\\d?:\\d\\d(?::\\d\\d)?)?");
+            "(?:(?:%1$s\\.%2$s\\.|%1$s-%2$s-|%2$s-%1$s-)\\d\\d|\\d\\d-%2$s-%1$s)(?:,? \\d\\d?:\\d\\d(?::\\d\\d)?)?"
+                    .formatted("(?:0?[1-9]|[12]\\d|3[01])", "(?:0?[1-9]|1[0-2])"));
 
     private CsvLookalikes() {}
 
@@ -41,7 +42,7 @@ final class CsvLookalikes {
         return text.length() <= LONGEST && WITH_SIDE.matcher(text).matches();
     }
 
-    /** As {@code 5.1.26}, which only the rest of its column can tell from the number of a version or a section. */
+    /** As {@code 5.1.26} or {@code 28-01-26}, which only the rest of its column can tell from a version or a bank's code. */
     static boolean mayBeAShortDate(String text) {
         return DATE_OR_VERSION.matcher(text).matches();
     }

@@ -38,6 +38,9 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
         Matcher minus = NEGATIVE.matcher(signed);
         boolean negative = minus.matches();
         String digits = negative ? minus.replaceFirst("$1$2$3") : withoutPlus(signed);
+        if (decimalMark == '.' && digits.endsWith(".") && CsvValue.plainPlaces(StringUtils.chop(digits)) == 0) {
+            digits = StringUtils.chop(digits);
+        }
         Matcher parts = (decimalMark == '.' ? WITH_POINT : WITH_COMMA).matcher(digits);
         if (!parts.matches()) {
             return null;

@@ -111,7 +111,7 @@ record CsvSample(
     }
 
     /** The same lines, with their quotes as text. */
-    CsvSample withoutQuotes() throws IOException {
+    private CsvSample withoutQuotes() throws IOException {
         return read(
                 new CsvFile(
                         file.path(),

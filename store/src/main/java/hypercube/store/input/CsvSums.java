@@ -85,6 +85,16 @@ final class CsvSums implements Serializable {
         return combined(other, -1);
     }
 
+    /** The sums of the rows themselves, if these hold each row this many times. */
+    CsvSums dividedBy(int times) {
+        CsvSums result = copy();
+        for (int at = 0; at < sums.length; at++) {
+            result.sums[at] /= times;
+            result.squares[at] /= times * times;
+        }
+        return result;
+    }
+
     CsvSums copy() {
         return plus(new CsvSums(filled.length, List.of(notations)));
     }
@@ -165,7 +175,10 @@ final class CsvSums implements Serializable {
             String plain = notations[at].plain(text);
             double mean = sums[column * notations.length + at] / filled[column];
             double squared = squares[column * notations.length + at];
-            double leastVariance = squared / filled[column] - mean * mean - 8 * Math.ulp(squared);
+            // A large row that was taken out again has left its rounding error in the squares.
+            double largest =
+                    Math.max(squared, Math.pow(magnitudes[column * notations.length + at], 2) / filled[column]);
+            double leastVariance = squared / filled[column] - mean * mean - 8 * Math.ulp(largest);
             if (Math.abs(number(plain)) > 0 && leastVariance > 0) {
                 double unit = Math.max(Math.pow(10, -placesOf(plain)), 2 * drift(column, at) / filled[column]);
                 if (Math.abs(mean - number(plain)) <= 0.501 * unit) {

@@ -48,7 +48,8 @@ final class CsvSurvey implements Serializable {
         this.layout = layout;
         List<CsvNotation> notations = CsvNotation.allowedBy(layout.file().options());
         this.profiles = layout.names().stream()
-                .map(name -> new CsvColumnProfile(name, notations))
+                .map(name ->
+                        new CsvColumnProfile(name, notations, layout.header().firstLine()))
                 .toArray(CsvColumnProfile[]::new);
         this.totals = new CsvTotals(layout);
         for (int at = 0; at < tallies.length; at++) {

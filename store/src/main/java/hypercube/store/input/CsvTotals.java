@@ -2,9 +2,12 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import java.io.Serializable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,7 +41,12 @@ final class CsvTotals implements Serializable {
     /** A file with subtotals shows that in the first of them. */
     private static final int MOST_MARKS = 32;
 
-    /** A row with a label, and the sums of all rows above it. */
+    private static final int MOST_GROUPED_KEYS = 5;
+
+    /** As many as pandas has statistics for a column. */
+    private static final int MOST_CLOSING_ROWS = 8;
+
+    /** A row, the column of its total's label or -1, and the sums of the rows that it may sum up: as a rule, those above it. */
     private record Mark(CsvLine row, int label, CsvSums above) implements Serializable {}
 
     private final CsvLayout layout;
@@ -50,8 +58,11 @@ final class CsvTotals implements Serializable {
     /** Beyond the marks, the first row that is a total whatever its numbers are. */
     private Mark lateTotal;
 
-    /** Where a total stands if only footnotes follow. */
-    private CsvLine lastWithNumber;
+    /** Of the rows with a number, those in which a total needs no label: the first, the first of the emptiest, and the last few. */
+    private CsvLine opening;
+
+    private Mark emptiest;
+    private final ArrayDeque<CsvLine> closing = new ArrayDeque<>();
 
     CsvTotals(CsvLayout layout) {
         CsvOptions options = layout.file().options();
@@ -73,7 +84,22 @@ final class CsvTotals implements Serializable {
             lateTotal = new Mark(row, label, sums.copy());
         }
         if (sums.add(row)) {
-            lastWithNumber = row;
+            opening = opening == null ? row : opening;
+            if (isEmptiest(row)) {
+                emptiest = new Mark(row, -1, sums.without(row));
+            }
+            addClosing(row);
+        }
+    }
+
+    private boolean isEmptiest(CsvLine row) {
+        return emptiest == null || row.filledCount() < emptiest.row.filledCount();
+    }
+
+    private void addClosing(CsvLine row) {
+        closing.add(row);
+        if (closing.size() > MOST_CLOSING_ROWS) {
+            closing.remove();
         }
     }
 
@@ -87,8 +113,12 @@ final class CsvTotals implements Serializable {
                         lateTotal = mark;
                     }
                 });
+        opening = opening == null ? later.opening : opening;
+        if (later.emptiest != null && isEmptiest(later.emptiest.row)) {
+            emptiest = new Mark(later.emptiest.row, -1, sums.plus(later.emptiest.above));
+        }
+        later.closing.forEach(this::addClosing);
         sums = sums.plus(later.sums);
-        lastWithNumber = later.lastWithNumber == null ? lastWithNumber : later.lastWithNumber;
     }
 
     /**
@@ -107,22 +137,82 @@ final class CsvTotals implements Serializable {
             return true;
         }
         boolean footerGiven = layout.file().options().footerLines().isPresent();
-        boolean doubtful = last.label < 0
-                ? !footerGiven && isBareSum(last)
-                : addsUp(last, sums, mayDrop ? 1 : 2)
+        requireNoUnlabelledTotal(last, footerGiven);
+        if (!footerGiven) {
+            requireNoClosingSummary(last);
+        }
+        if (last.label >= 0
+                && (addsUp(last, sums, mayDrop ? 1 : 2)
                         || isLabelledBeyondDoubt(last)
-                        || (!footerGiven && hasOnlyNumbers(last) && row.filled().size() < columns);
-        if (doubtful) {
+                        || (!footerGiven && hasOnlyNumbers(last) && row.filled().size() < columns))) {
             throw refusal(last, last);
-        } else if (!footerGiven
-                && lastWithNumber != null
-                && numbers(last, 0).findAny().isEmpty()) {
-            Mark aboveFootnotes = new Mark(lastWithNumber, -1, sums.without(lastWithNumber));
-            if (isBareSum(aboveFootnotes)) {
-                throw refusal(aboveFootnotes, last);
-            }
         }
         return false;
+    }
+
+    /** SQL's ROLLUP and CUBE put their totals anywhere among the rows. */
+    private void requireNoUnlabelledTotal(Mark last, boolean footerGiven) {
+        if (opening == null) {
+            return;
+        }
+        CsvSums all = sums.with(last.row);
+        for (CsvLine row : footerGiven ? List.of(opening, emptiest.row) : List.of(last.row, opening, emptiest.row)) {
+            Mark mark = new Mark(row, -1, all.without(row));
+            requireNoRollup(mark);
+            if (row != last.row && !isLastWithNumber(row, last) && isSummary(mark, false)) {
+                throw refusal(row, List.of(skipOption(Stream.of(unlabelledPattern(mark)))));
+            }
+        }
+        if (!isLastWithNumber(emptiest.row, last) && isSummary(emptiest, false)) {
+            throw refusal(emptiest, last);
+        }
+    }
+
+    /** The grand total has the same text, or none, for all of its keys. The other rows hold its sums once for each grouping. */
+    private void requireNoRollup(Mark mark) {
+        List<Integer> keys = IntStream.range(0, columns)
+                .filter(at -> sums.places(mark.row.stripped(at)) < 0)
+                .boxed()
+                .toList();
+        if (keys.stream().map(mark.row::stripped).distinct().count() != 1 || labelIn(mark.row) >= 0) {
+            return;
+        }
+        for (int grouped = Math.min(keys.size(), MOST_GROUPED_KEYS); grouped > 1; grouped--) {
+            for (int times : new int[] {grouped, (1 << grouped) - 1}) {
+                Mark once = new Mark(mark.row, -1, mark.above.dividedBy(times));
+                if (holdsSums(once, times + 1, 3)
+                        || (hasGap(mark)
+                                && quantities(mark, 0).allMatch(at -> mark.above.addends(at) > times)
+                                && addsUpBeyondChance(once))) {
+                    Stream<String> patterns = keys.stream().limit(grouped).map(key -> shape(mark.row, at -> at == key));
+                    throw refusal(mark.row, List.of(skipOption(patterns)));
+                }
+            }
+        }
+    }
+
+    /** A mean may stand above a total and spoil its sums, so each of the last rows is compared with those above it. */
+    private void requireNoClosingSummary(Mark last) {
+        CsvSums above = sums;
+        for (CsvLine row : closing) {
+            above = above.without(row);
+        }
+        for (CsvLine row : closing) {
+            Mark mark = new Mark(row, -1, above);
+            if (isSummary(mark, isLastWithNumber(row, last))) {
+                throw refusal(mark, last);
+            }
+            above = above.with(row);
+        }
+        if (isSummary(last, true)) {
+            throw refusal(last, last);
+        }
+    }
+
+    /** Whether only footnotes follow it. */
+    private boolean isLastWithNumber(CsvLine row, Mark last) {
+        return row.number() == closing.getLast().number()
+                && numbers(last, 0).findAny().isEmpty();
     }
 
     private void requireNoTotalOnTop(Mark last) {
@@ -192,21 +282,45 @@ final class CsvTotals implements Serializable {
                 && numbers(mark, 0).count() == mark.row.filled().size() - 1;
     }
 
+    /**
+     * Whether a row without a total's label holds sums or means. Any row does whose numbers agree in enough digits. Fewer will
+     * do if it stands out: by a gap, or as the last row with one word for all its texts.
+     */
+    private boolean isSummary(Mark mark, boolean isLast) {
+        if (labelIn(mark.row) >= 0) {
+            return false;
+        }
+        List<String> texts = mark.row.filled().stream()
+                .filter(text -> sums.places(text) < 0)
+                .distinct()
+                .toList();
+        boolean named = texts.size() == 1 && !CsvNameEvidence.hasDigits(texts.get(0));
+        int signs = (hasGap(mark) ? 1 : 0) + (isLast && named ? 1 : 0);
+        boolean namedMean = named && MEAN_LABEL.matcher(texts.get(0)).find();
+        return holdsMeans(mark, namedMean ? 0 : Math.pow(10, 5 - 2 * signs))
+                || (hasGap(mark) ? holdsSums(mark, 2, 3) : holdsSums(mark, 3, 5))
+                || (signs > 0 && addsUpBeyondChance(mark))
+                || (isLast && isBareSum(mark));
+    }
+
+    /** Whether half of its numbers are sums whose signs do not cancel out, one of them in this many digits. */
+    private boolean holdsSums(Mark mark, int leastAddends, int leastDigits) {
+        IntSummaryStatistics digits = quantities(mark, 0)
+                .filter(at -> mark.above.addends(at) >= leastAddends && !mark.above.cancelsOut(at))
+                .map(at -> mark.above.provenDigits(at, mark.row.stripped(at)))
+                .filter(proven -> proven > 0)
+                .summaryStatistics();
+        return 2 * digits.getCount() >= quantities(mark, 0).count() && digits.getMax() >= leastDigits;
+    }
+
     /** Sums after an empty field, or amounts after a label that is not known, in a row that is otherwise empty. */
     private boolean isBareSum(Mark mark) {
         String first = mark.row.stripped(0);
         long texts = mark.row.filled().size() - numbers(mark, 0).count();
-        if (texts == 1 && hasWord(mark.row) && (addsUpBeyondChance(mark) || holdsMeans(mark))) {
-            return true;
-        }
         boolean afterText = texts == 1 && !first.isEmpty() && sums.places(first) < 0 && sums.addends(0) == 0;
         return ((first.isEmpty() && texts == 0)
                         || (afterText && hasGap(mark) && !amounts(mark).isEmpty()))
                 && addsUp(mark, mark.above, 2);
-    }
-
-    private static boolean hasWord(CsvLine row) {
-        return !row.filled().stream().allMatch(CsvNameEvidence::hasDigits);
     }
 
     /**
@@ -225,15 +339,13 @@ final class CsvTotals implements Serializable {
                 || (eachSumsThree && (digits >= 3 || !quantities(mark, 0).allMatch(mark.above::cancelsOut)));
     }
 
-    /** A number is often near the mean. So half of them must be, with a mean's label, a gap, or many digits. */
-    private boolean holdsMeans(Mark mark) {
+    /** A number is often near the mean. So half of them must be, and one against these odds. */
+    private boolean holdsMeans(Mark mark, double leastOdds) {
         DoubleSummaryStatistics odds = quantities(mark, 0)
                 .mapToDouble(at -> mark.above.oddsAgainstMean(at, mark.row.stripped(at)))
                 .filter(one -> one > 0)
                 .summaryStatistics();
-        boolean labelled = mark.row.filled().stream().anyMatch(MEAN_LABEL.asPredicate());
-        return 2 * odds.getCount() >= quantities(mark, 0).count()
-                && odds.getMax() > (labelled ? 0 : hasGap(mark) ? 10 : 1000);
+        return 2 * odds.getCount() >= quantities(mark, 0).count() && odds.getMax() > leastOdds;
     }
 
     /** Whether it lacks a field that every row above it has. */
@@ -277,7 +389,8 @@ final class CsvTotals implements Serializable {
     }
 
     private IntStream quantities(Mark mark, int from) {
-        return numbers(mark, from)
+        // pandas gives its index no name.
+        return numbers(mark, layout.header().written().indexOf("") == 0 ? Math.max(from, 1) : from)
                 .filter(at ->
                         !IDENTIFIERS.matcher(layout.header().names().get(at)).matches());
     }
@@ -317,9 +430,8 @@ final class CsvTotals implements Serializable {
             }
         }
         String label = total.row.stripped(total.label);
-        String shape = IntStream.range(0, columns)
-                .mapToObj(at -> at == total.label || total.row.stripped(at).isEmpty() ? total.row.stripped(at) : "*")
-                .collect(Collectors.joining("|"));
+        String shape = shape(
+                total.row, at -> at == total.label || total.row.stripped(at).isEmpty());
         // The firm may also come beyond the marks, or in another file.
         String wide =
                 LABEL.matcher(label).matches() && !SURE_LABEL.matcher(label).matches() ? shape : label;
@@ -329,18 +441,42 @@ final class CsvTotals implements Serializable {
                 .orElse(layout.joined(total.row));
     }
 
+    private String unlabelledPattern(Mark total) {
+        boolean hasGap = hasGap(total);
+        return shape(total.row, at -> !hasGap || total.row.stripped(at).isEmpty());
+    }
+
+    /** The pattern for the rows that agree with this one in the fixed columns. */
+    private String shape(CsvLine row, IntPredicate fixed) {
+        return IntStream.range(0, columns)
+                .mapToObj(at -> fixed.test(at) ? row.stripped(at) : "*")
+                .collect(Collectors.joining("|"));
+    }
+
+    private static String skipOption(Stream<String> patterns) {
+        return patterns.map(pattern -> pattern.replaceAll("[,']", "?"))
+                .collect(Collectors.joining(",", "such rows with --skip '", "'"));
+    }
+
     private CodedException refusal(Mark mark, Mark last) {
         List<String> options = new ArrayList<>();
-        if (mark.label >= 0) {
-            options.add("such rows with --skip '%s'"
-                    .formatted(skipPattern(mark, last).replaceAll("[,']", "?")));
+        boolean nearEnd = layout.isNearTheEnd(mark.row);
+        // Rows may follow a subtotal, which has a gap.
+        boolean endsRows = mark == last
+                || (mark.label < 0 ? isLastWithNumber(mark.row, last) || (nearEnd && !hasGap(mark)) : nearEnd);
+        if (mark.label >= 0 || !endsRows) {
+            options.add(skipOption(Stream.of(mark.label >= 0 ? skipPattern(mark, last) : unlabelledPattern(mark))));
         }
-        if (mark == last || mark.label < 0 || layout.isNearTheEnd(mark.row)) {
+        if (endsRows) {
             options.add("all from here on with " + layout.footerOption(mark.row));
         }
+        return refusal(mark.row, options);
+    }
+
+    private CodedException refusal(CsvLine row, List<String> options) {
         return layout.file()
                 .malformed(
-                        mark.row.number(),
+                        row.number(),
                         "this may be a total rather than a row. Leave out %s, or give --footer 0 to load it"
                                 .formatted(String.join(" or ", options)));
     }
