@@ -69,12 +69,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
 - [Appends merged folders, and stored amounts as text](bug-csv-appends-change-values.md)
 - [A bank's preamble was refused for its balance](bug-csv-balance-in-preamble-refused.md)
+- [`28-01-26` and `9.` became text](bug-csv-dashed-dates-and-bare-points.md)
 - [Amounts with a dash and short dates became text](bug-csv-dashes-and-short-dates.md)
 - [A doubled carriage return added NULL rows](bug-csv-doubled-carriage-return.md)
 - [The first rows of a CSV file were taken for its title or its header](bug-csv-first-rows-lost.md)
 - [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
 - [A row of identifiers, and a table of dates, were left out](bug-csv-identifiers-and-dated-rows-lost.md)
 - [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
+- [Three refusals named options that did not work](bug-csv-named-options-failed.md)
 - [One file's notation changed another's amounts and dates](bug-csv-notation-crosses-files.md)
 - [Plain CSV files were refused](bug-csv-plain-files-refused.md)
 - [Two stray quotes swallowed the rows between them](bug-csv-quotes-misread.md)
@@ -84,6 +86,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The option that a refusal named dropped payments](bug-csv-skip-drops-payments.md)
 - [Totals on top, above a footnote or in another language loaded as rows](bug-csv-totals-elsewhere-loaded.md)
 - [Totals were loaded as rows, and rows were dropped as totals](bug-csv-totals-loaded-or-rows-dropped.md)
+- [Totals without a label loaded as rows](bug-csv-unlabelled-totals-loaded.md)
 - [Ordinary days were refused, and absurd files were not](bug-csv-untrue-refusals-and-no-limits.md)
 - [Amounts and dates still became text](bug-csv-values-still-become-text.md)
 - [12:00 BST was saved ten hours early](bug-csv-zone-names-shift-times.md)
@@ -418,6 +421,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Chance failures](chance-failures.md)
 - [Changing tables](changing-tables.md)
 - [The check of changes, stages and shards](check-of-changes-and-shards.md)
+- [A record of power losses, backups and drains](check-of-power-losses-and-backups.md)
 - [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
 - [The check of takeovers](check-of-takeovers.md)
 - [Independent checks of the fixes for lost data and wrong answers](check-of-the-bug-fixes.md)
