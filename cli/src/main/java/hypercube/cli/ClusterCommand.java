@@ -161,7 +161,7 @@ final class ClusterCommand {
                     new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config)).acceptLoss();
             if (lost.isEmpty()) {
                 throw ClusterUsageException.of(
-                        "no majority of the coordinators has its data and waits for one that none of them reaches, and nothing was changed; see `hypercube cluster status`");
+                        "no majority of the coordinators has its data, with a NameNode's image, and waits for one that none of them reaches, and nothing was changed; see `hypercube cluster status`");
             }
             console.receipt(
                     Map.of("lost", lost),

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,21 +43,34 @@ record AcceptedLosses(String machine, Path folder) {
                 .toList());
     }
 
+    /** Whether learning of these would set the folder aside. Any thread may ask. */
+    boolean wouldSetAside(List<Loss> losses) throws IOException {
+        List<Loss> known = known();
+        return Files.exists(folder)
+                && losses.stream().anyMatch(loss -> loss.machine().equals(machine) && !known.contains(loss));
+    }
+
+    /** Like {@link #learn}, for a folder that may be the last of its kind. It stays, unused, until it can be replaced. */
+    void learnOnceReplaceable(List<Loss> losses, Process daemon, BooleanSupplier anotherLeads)
+            throws IOException, NotReadyException {
+        NotReadyException.unless(
+                !wouldSetAside(losses) || anotherLeads.getAsBoolean(),
+                "this machine was given up, so it keeps its data unused until another leads");
+        learn(losses, daemon);
+    }
+
     /** @param daemon the last process that used the folder, or null; it is killed before the folder is set aside */
     void learn(List<Loss> losses, Process daemon) throws IOException {
         List<Loss> known = known();
         List<Loss> added =
                 losses.stream().distinct().filter(loss -> !known.contains(loss)).toList();
-        for (Loss loss : added) {
-            if (loss.machine().equals(machine) && Files.exists(folder)) {
-                if (daemon != null) {
-                    daemon.destroyForcibly().onExit().join();
-                }
-                Path aside = Files.move(folder, beside(".given-up-" + UUID.randomUUID()));
-                FileSync.one(folder.getParent());
-                System.err.printf(
-                        "%s this machine was given up, so its data is set aside in %s%n", Instant.now(), aside);
+        if (wouldSetAside(added)) {
+            if (daemon != null) {
+                daemon.destroyForcibly().onExit().join();
             }
+            Path aside = Files.move(folder, beside(".given-up-" + UUID.randomUUID()));
+            FileSync.one(folder.getParent());
+            System.err.printf("%s this machine was given up, so its data is set aside in %s%n", Instant.now(), aside);
         }
         add(added);
     }

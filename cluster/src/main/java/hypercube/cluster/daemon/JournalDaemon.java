@@ -124,7 +124,11 @@ public final class JournalDaemon implements Daemon {
         Set<String> heardByOthers =
                 news.values().stream().flatMap(one -> one.heard().stream()).collect(Collectors.toSet());
         return missing.requireNoneNeeded(
-                names(present), names(statusClient.continuousJournals(present)), empty, heardByOthers);
+                names(present),
+                names(statusClient.continuousJournals(present)),
+                empty,
+                heardByOthers,
+                statusClient.haveImage());
     }
 
     private static Set<String> names(List<Machine> machines) {

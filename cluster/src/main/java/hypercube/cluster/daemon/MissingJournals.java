@@ -26,9 +26,10 @@ final class MissingJournals {
      * @param continuous those that are known to have forgotten nothing
      * @param empty those whose disks are empty
      * @param heardByOthers those that another of the present coordinators reaches
+     * @param hasImage whether a NameNode that is here has an image, without which the journals are of no use
      */
     synchronized List<String> requireNoneNeeded(
-            Set<String> present, Set<String> continuous, Set<String> empty, Set<String> heardByOthers)
+            Set<String> present, Set<String> continuous, Set<String> empty, Set<String> heardByOthers, boolean hasImage)
             throws NotReadyException {
         List<String> missing =
                 coordinators.stream().filter(name -> !present.contains(name)).toList();
@@ -41,6 +42,11 @@ final class MissingJournals {
         boolean isMajority =
                 present.stream().filter(name -> !empty.contains(name)).count() > coordinators.size() / 2;
         awaited = !haveEverything && isMajority && cutOff.isEmpty() ? missing : List.of();
+        if (!awaited.isEmpty() && !hasImage) {
+            endWait();
+            throw new NotReadyException("it cannot start without the missing coordinators " + missing
+                    + ", since no NameNode that is here has an intact image of the file tree");
+        }
         NotReadyException.unless(
                 isMajority || missing.isEmpty(), "it cannot start without the missing coordinators " + missing);
         NotReadyException.unless(

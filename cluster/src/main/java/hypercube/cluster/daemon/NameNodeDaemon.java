@@ -76,7 +76,7 @@ public final class NameNodeDaemon implements Daemon {
         long answering =
                 coordinators.values().stream().filter(DaemonHealth::answers).count();
         Map<Machine, JournalNews> news = statusClient.journalNews(List.copyOf(coordinators.keySet()));
-        losses.learn(AcceptedLosses.in(news.values()), process);
+        losses.learnOnceReplaceable(AcceptedLosses.in(news.values()), process, this::anotherLeads);
         if (founding) {
             NotReadyException.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
@@ -88,12 +88,28 @@ public final class NameNodeDaemon implements Daemon {
             NotReadyException.unless(
                     !statusClient.haveLeader(DaemonRole.NAMENODE),
                     "its disk is empty, and copying the leader's image has failed; see its log");
+            NotReadyException.unless(
+                    losses.known().isEmpty(), "its disk is empty, and it will take the image of a NameNode that leads");
             throw NotReadyException.emptyDisk();
         }
         NotReadyException.unless(
                 Math.min(answering, news.size()) > journals / 2, "it needs a majority of the journals");
         NotReadyException.unless(images.setTornAside(), "it has no intact image, and will take the leader's");
         return start();
+    }
+
+    private boolean anotherLeads() {
+        return statusClient.health(DaemonRole.NAMENODE, context.others(DaemonRole.NAMENODE)).values().stream()
+                .anyMatch(DaemonHealth::leader);
+    }
+
+    /** Whether it has an image from which it may start. Any thread may ask. */
+    public boolean hasImage() throws IOException {
+        return !losses.wouldSetAside(lossesKnownToJournal()) && replica().isPresent() && images.anyIntact();
+    }
+
+    private List<JournalNews.Loss> lossesKnownToJournal() throws IOException {
+        return AcceptedLosses.of(context, DaemonRole.JOURNAL).known();
     }
 
     private ProcessBuilder start() throws IOException {
@@ -128,7 +144,12 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public DaemonHealth examine() throws IOException {
-        losses.learn(AcceptedLosses.of(context, DaemonRole.JOURNAL).known(), process);
+        List<JournalNews.Loss> accepted = lossesKnownToJournal();
+        if (losses.wouldSetAside(accepted)) {
+            process.destroyForcibly();
+            throw new IOException("this machine was given up");
+        }
+        losses.learn(accepted, process);
         images.flush();
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
         var folderState = NameFolderState.of(

@@ -32,6 +32,15 @@ record NameNodeImages(Path folder) {
                 .orElse(0L);
     }
 
+    boolean anyIntact() throws IOException {
+        for (Path image : newestFirst()) {
+            if (intact(image)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether an intact image is left. The torn ones are kept under another name. */
     boolean setTornAside() throws IOException {
         for (var image : newestFirst()) {

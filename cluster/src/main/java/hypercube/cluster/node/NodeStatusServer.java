@@ -7,6 +7,7 @@ import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.daemon.GatewayDaemon;
 import hypercube.cluster.daemon.JournalDaemon;
 import hypercube.cluster.daemon.MasterDaemon;
+import hypercube.cluster.daemon.NameNodeDaemon;
 import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HttpRequests;
 import hypercube.cluster.report.NodeReport;
@@ -100,6 +101,8 @@ final class NodeStatusServer {
                 answer("POST", "accept-loss", journal::acceptLoss);
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
+            } else if (supervisor.daemon() instanceof NameNodeDaemon namenode) {
+                answer("GET", "has-image", namenode::hasImage);
             } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {
                 answer("GET", SupervisorClient.PATH, gateway::quarantined);
                 answer("POST", SupervisorClient.PATH, gateway::acquit);

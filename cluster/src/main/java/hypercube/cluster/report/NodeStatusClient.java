@@ -74,6 +74,12 @@ public final class NodeStatusClient {
         return ask(coordinators, "GET", "news", JournalNews.class, none);
     }
 
+    /** Whether a NameNode that answers has an image of the file tree from which it may start. */
+    public boolean haveImage() {
+        return ask(spec.with(DaemonRole.NAMENODE), "GET", "has-image", Boolean.class)
+                .containsValue(true);
+    }
+
     /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
     public List<String> acceptLoss() {
         return ask(spec.with(DaemonRole.JOURNAL), "POST", "accept-loss", String[].class).values().stream()

@@ -2,8 +2,10 @@ package hypercube.cluster.daemon;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.cluster.report.JournalNews.Loss;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,16 @@ class AcceptedLossesTest {
         new AcceptedLosses("c", disks.resolve("c/journal")).learn(survivor.known(), null);
         assertEquals(survivor.known(), journalOf("c").known());
         assertTrue(keepsItsFolder("c", survivor));
+    }
+
+    @Test
+    void aFolderThatMayBeTheLastStaysUntilAnotherLeads() throws Exception {
+        List<Loss> news = List.of(new Loss("1", "c"));
+        AcceptedLosses own = new AcceptedLosses("c", Files.createDirectories(disks.resolve("c/namenode")));
+        assertThrows(NotReadyException.class, () -> own.learnOnceReplaceable(news, null, () -> false));
+        assertTrue(Files.exists(own.folder()));
+        own.learnOnceReplaceable(news, null, () -> true);
+        assertFalse(Files.exists(own.folder()));
     }
 
     private boolean keepsItsFolder(String machine, AcceptedLosses informant) throws IOException {

@@ -15,10 +15,11 @@ class MissingJournalsTest {
     private final MissingJournals missing = new MissingJournals(List.of("a", "b", "c"));
     private Set<String> empty = Set.of();
     private Set<String> heardByOthers = Set.of();
+    private boolean hasImage = true;
 
     private boolean starts(Set<String> present, String... continuous) {
         try {
-            missing.requireNoneNeeded(present, Set.of(continuous), empty, heardByOthers);
+            missing.requireNoneNeeded(present, Set.of(continuous), empty, heardByOthers, hasImage);
             return true;
         } catch (NotReadyException waiting) {
             return false;
@@ -67,6 +68,23 @@ class MissingJournalsTest {
         assertFalse(starts(WITHOUT_C));
         assertEquals(List.of(), missing.acceptLoss());
         assertTrue(starts(ALL));
+    }
+
+    @Test
+    void theCoordinatorWithTheOnlyImageCannotBeGivenUp() {
+        hasImage = false;
+        assertFalse(starts(WITHOUT_C));
+        assertEquals(List.of(), missing.acceptLoss());
+        assertTrue(starts(WITHOUT_C, "a", "b"));
+        assertTrue(starts(ALL));
+    }
+
+    @Test
+    void consentLapsesWithTheLastImage() {
+        assertFalse(starts(WITHOUT_C));
+        assertEquals(List.of("c"), missing.acceptLoss());
+        hasImage = false;
+        assertFalse(starts(WITHOUT_C));
     }
 
     @Test

@@ -118,8 +118,15 @@ public final class ConfirmedReads {
                 if (isInSafeMode && !mayBeStale(system)) {
                     return;
                 }
-                if (!isInSafeMode || System.nanoTime() - deadline > 0) {
+                if (!isInSafeMode) {
                     throw failure;
+                }
+                if (System.nanoTime() - deadline > 0) {
+                    throw new RemoteException(
+                            failure.getClassName(),
+                            "The NameNode of " + system.getUri() + " is in safe mode, so it cannot prove that it still"
+                                    + " leads and knows every file. Try again after safe mode, or name the leading"
+                                    + " NameNode in the URL, as hdfs://HOST:PORT/PATH.");
                 }
                 pause();
             }

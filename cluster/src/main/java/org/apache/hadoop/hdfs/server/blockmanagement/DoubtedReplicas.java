@@ -2,14 +2,19 @@ package org.apache.hadoop.hdfs.server.blockmanagement;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.blockmanagement.ReplicaVerifier.Verdict;
 import org.apache.hadoop.hdfs.server.namenode.DamageReports;
 import org.apache.hadoop.hdfs.server.namenode.DamageReports.Copy;
 import org.apache.hadoop.hdfs.server.namenode.DamageReports.Report;
@@ -26,6 +31,10 @@ final class DoubtedReplicas implements DoubtedReplicasMXBean {
     /** Any count above zero keeps the cluster from being called whole. */
     private static final int UNKNOWN_COUNT = 1;
 
+    /** Some damage only ever breaks the read off. After so many tries a copy is replaced, if another is intact. */
+    static final int MOST_FAILED_READS = 20;
+
+    private final Map<Copy, Integer> failedReads = new HashMap<>();
     private final FSNamesystem files;
     private final BlockManager blocks;
     private final DamageReports reports;
@@ -59,16 +68,44 @@ final class DoubtedReplicas implements DoubtedReplicasMXBean {
 
     /** Reads each, and drops its report or marks it as damaged. Only a leader may, and not under its lock. */
     void settle() throws IOException {
-        for (LocatedBlock copy : select(this::ifCountedAsGood)) {
-            if (verifier.isIntact(copy)) {
-                reports.remove(new Copy(copy.getBlock().getBlockId(), copy.getLocations()[0].getDatanodeUuid()));
-            } else {
+        List<LocatedBlock> doubted = select(this::ifCountedAsGood);
+        failedReads
+                .keySet()
+                .retainAll(doubted.stream().map(DoubtedReplicas::nameOf).collect(Collectors.toSet()));
+        for (LocatedBlock copy : doubted) {
+            Verdict verdict = verifier.verify(copy);
+            if (verdict == Verdict.INTACT) {
+                reports.remove(nameOf(copy));
+            } else if (verdict == Verdict.DAMAGED) {
+                markAsDamaged(copy);
+            } else if (failedReads.merge(nameOf(copy), 1, Integer::sum) >= MOST_FAILED_READS
+                    && countedCopies(copy.getBlock()).stream()
+                            .filter(other -> !nameOf(other).equals(nameOf(copy)))
+                            .anyMatch(verifier::isIntact)) {
                 markAsDamaged(copy);
             }
         }
         for (Copy gone :
                 select(report -> Optional.of(report).filter(this::isObsolete).map(Report::copy))) {
             reports.remove(gone);
+        }
+    }
+
+    private static Copy nameOf(LocatedBlock copy) {
+        return new Copy(copy.getBlock().getBlockId(), copy.getLocations()[0].getDatanodeUuid());
+    }
+
+    private List<LocatedBlock> countedCopies(ExtendedBlock block) {
+        files.readLock();
+        try {
+            return StreamSupport.stream(
+                            blocks.getStorages(block.getLocalBlock()).spliterator(), false)
+                    .map(storage -> new Copy(
+                            block.getBlockId(), storage.getDatanodeDescriptor().getDatanodeUuid()))
+                    .flatMap(copy -> ifCountedAsGood(new Report(copy, 0)).stream())
+                    .toList();
+        } finally {
+            files.readUnlock();
         }
     }
 

@@ -18,19 +18,30 @@ record ReplicaVerifier(NameNode namenode) {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaVerifier.class);
     private static final int BUFFER_BYTES = 1 << 16;
 
-    /** A copy that fails its checksums is reported, so the caller must not hold the NameNode's lock. */
+    enum Verdict {
+        INTACT,
+        DAMAGED,
+        /** The fault may be the DataNode's or the network's, and the copy sound. */
+        UNREAD
+    }
+
     boolean isIntact(LocatedBlock copy) {
+        return verify(copy) == Verdict.INTACT;
+    }
+
+    /** A copy that fails its checksums is reported, so the caller must not hold the NameNode's lock. */
+    Verdict verify(LocatedBlock copy) {
         try (var client = new DFSClient(namenode.getNameNodeAddress(), namenode.getConf())) {
             TlsTransferClient.installIn(client, namenode.getConf());
             try {
-                return readableBytes(client, copy) == copy.getBlockSize();
+                return readableBytes(client, copy) == copy.getBlockSize() ? Verdict.INTACT : Verdict.DAMAGED;
             } catch (ChecksumException damaged) {
                 client.reportBadBlocks(new LocatedBlock[] {copy});
                 throw damaged;
             }
         } catch (IOException failure) {
             LOG.warn("Could not read {} on {}: {}", copy.getBlock(), copy.getLocations()[0], failure.toString());
-            return false;
+            return failure instanceof ChecksumException ? Verdict.DAMAGED : Verdict.UNREAD;
         }
     }
 

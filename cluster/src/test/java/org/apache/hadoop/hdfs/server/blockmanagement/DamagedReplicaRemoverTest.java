@@ -47,6 +47,7 @@ class DamagedReplicaRemoverTest {
 
     private final byte[] bytes = new byte[4096];
     private boolean scansCopies = true;
+    private boolean runsPlugin = true;
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
@@ -211,6 +212,36 @@ class DamagedReplicaRemoverTest {
         }
     }
 
+    @Test
+    void aCopyThatCannotBeReadCountsUntilManyTriesHaveFailedAndAnotherIsIntact() throws Exception {
+        stop();
+        runsPlugin = false;
+        start();
+        try (DFSClient client = client()) {
+            ExtendedBlock block = writeThreeCopies(client);
+            String report = block.getBlockId() + "_" + datanodes.get(0).getDatanodeUuid();
+            client.mkdirs("/.damaged-copies/" + report, null, true);
+            DoubtedReplicas doubted = new DoubtedReplicas(namenode.getNamesystem(), new ReplicaVerifier(namenode));
+            datanodes.remove(0).shutdown();
+            doubted.settle();
+            assertEquals(3, goodCopies(client), "one failed read proves nothing");
+
+            datanodes.forEach(DataNode::shutdown);
+            datanodes.clear();
+            for (int i = 0; i < DoubtedReplicas.MOST_FAILED_READS; i++) {
+                doubted.settle();
+            }
+            assertEquals(3, goodCopies(client), "it may be the last sound copy");
+            assertEquals(1, doubted.getCount());
+
+            startDataNode(1);
+            await("the end of the doubt", PATIENCE, () -> {
+                doubted.settle();
+                return doubted.getCount() == 0 && goodCopies(client) == 2;
+            });
+        }
+    }
+
     private static int doubtedCopies() throws JMException {
         var bean = new ObjectName("Hadoop:service=NameNode,name=DoubtedReplicas");
         return (int) ManagementFactory.getPlatformMBeanServer().getAttribute(bean, "Count");
@@ -250,7 +281,13 @@ class DamagedReplicaRemoverTest {
         var settings = new HdfsConfiguration();
         settings.set("fs.defaultFS", "hdfs://" + ANY_PORT);
         settings.set("dfs.namenode.name.dir", folder.resolve("namenode").toUri().toString());
-        settings.set("dfs.namenode.plugins", DamagedReplicaRemover.class.getName());
+        if (runsPlugin) {
+            settings.set("dfs.namenode.plugins", DamagedReplicaRemover.class.getName());
+        } else {
+            settings.setLong(
+                    "dfs.namenode.stale.datanode.interval",
+                    Duration.ofMinutes(10).toMillis());
+        }
         settings.set("dfs.namenode.http-address", ANY_PORT);
         settings.set("dfs.datanode.address", ANY_PORT);
         settings.set("dfs.datanode.ipc.address", ANY_PORT);

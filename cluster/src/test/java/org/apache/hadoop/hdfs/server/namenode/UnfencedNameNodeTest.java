@@ -1,6 +1,7 @@
 package org.apache.hadoop.hdfs.server.namenode;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.disk.StoreDisk;
@@ -13,6 +14,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.ExitUtil;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,19 @@ class UnfencedNameNodeTest extends NameNodePair {
         FileListing input =
                 repeatedIfTheFirstExits(() -> FileListing.of("hdfs://pair/old/*.csv", beginningAt("first,second")));
         assertEquals(2, input.files().size());
+    }
+
+    @Test
+    void aLoadThatSafeModeRefusesNamesAUrlThatWorks() throws Exception {
+        client.create("/old/monday.csv", false).close();
+        client.setSafeMode(SafeModeAction.SAFEMODE_ENTER);
+        Configuration settings = beginningAt("first,second");
+        String refusal = assertThrows(RuntimeException.class, () -> FileListing.of("hdfs://pair/old/*.csv", settings))
+                .getMessage();
+        assertTrue(refusal.contains("safe mode") && refusal.contains("hdfs://HOST:PORT/"), refusal);
+
+        String direct = "hdfs://127.0.0.1:" + first.getNameNodeAddress().getPort() + "/old/*.csv";
+        assertEquals(1, FileListing.of(direct, settings).files().size());
     }
 
     private void assertFindsTheNewFile(UserGroupInformation user, String folder) throws Exception {
