@@ -61,7 +61,8 @@ class SinceTest {
             SINCE VERSION 3 SELECT count(*) FROM pay                                                             | 0
             SINCE VERSION 0 SELECT count(*) FROM pay                                                             | 6
             since version 1 SELECT count(*) FROM pay UNION ALL SELECT 9 ORDER BY 1                               | 6
-            SINCE VERSION 2 SELECT count(*) FROM pay UNION ALL SELECT count(*) FROM range(9) ORDER BY 1          | 0 1
+            SINCE VERSION 2 SELECT count(*) FROM pay UNION ALL SELECT count(*) FROM range(9) ORDER BY 1          | 1
+            SINCE VERSION 2 SELECT src FROM pay UNION ALL SELECT max(id) FROM range(9)                           | 3
             SINCE VERSION 2 SELECT src FROM pay UNION SELECT dst FROM pay UNION VALUES (99) ORDER BY 1           | 2 3
             SINCE VERSION 2 SELECT DISTINCT src FROM pay UNION ALL VALUES (99)                                   | 3
             SINCE VERSION 2 SELECT src FROM pay UNION ALL (SELECT DISTINCT id FROM range(9) LIMIT 2)             | 3

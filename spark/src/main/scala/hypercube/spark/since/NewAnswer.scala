@@ -17,7 +17,7 @@ private final class NewAnswer(version: Long) {
   }
 
   private def answer(plan: LogicalPlan): LogicalPlan = plan match {
-    case _ if !TuplesByAge.readsVersions(plan) => if (sumsUp(plan)) plan.mapChildren(answer) else tuples.allFresh(plan)
+    case _ if !TuplesByAge.readsVersions(plan) => tuples.allFresh(plan)
     case _ if sumsUp(plan) =>
       requireClear(plan)
       plan.mapChildren(answer)
