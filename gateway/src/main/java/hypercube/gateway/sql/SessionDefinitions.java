@@ -24,7 +24,6 @@ import org.apache.spark.sql.execution.command.ViewHelper$;
 /** Tells what the names in a night's query stand for in its session, in words that are the same in every process. */
 final class SessionDefinitions {
     private static final Pattern COMPUTED_NAME = Pattern.compile("(?i)\\bIDENTIFIER\\s*+\\(");
-    private static final Pattern PROCESS_VARIABLE = Pattern.compile("\\$\\{(env|system):");
 
     private record Definition(Pattern name, Supplier<String> text) {}
 
@@ -62,8 +61,9 @@ final class SessionDefinitions {
     /** It may have too much, since a word that spells a name is taken for that name. */
     SortedMap<String, String> usedBy(String sql) {
         var used = new TreeMap<>(ofEveryQuery);
-        String text = withVariables(sql);
-        if (isGuest() || PROCESS_VARIABLE.matcher(sql).find()) {
+        TextVariables.Text pasted = withVariables(sql);
+        String text = pasted.sql();
+        if (isGuest() || pasted.readsProcess()) {
             used.put("text", text);
         }
         if (isGuest()) {
@@ -104,12 +104,12 @@ final class SessionDefinitions {
         });
     }
 
-    private String withVariables(String sql) {
+    private TextVariables.Text withVariables(String sql) {
         try {
-            return new TextVariables(session).pasteInto(sql);
+            return new TextVariables(session).textOf(sql);
         } catch (CodedException refusal) {
             // The query fails for this reason when it is parsed.
-            return sql;
+            return new TextVariables.Text(sql, false);
         }
     }
 

@@ -26,6 +26,10 @@ record TextVariables(SparkSession session) {
 
     /** Where a variable's value stands in the finished text, in code points. The end is exclusive. */
     private record Pasted(MatchResult variable, int start, int end) {
+        boolean isOfProcess() {
+            return "env".equals(variable.group(1)) || "system".equals(variable.group(1));
+        }
+
         /** Whether the value has a part in the comment's two opening signs, and other text is within the comment. */
         boolean hidesTextIn(Token comment) {
             int opening = comment.getStartIndex();
@@ -39,14 +43,21 @@ record TextVariables(SparkSession session) {
         }
     }
 
+    /** @param readsProcess whether a value, at any depth, came from the environment or a system property */
+    record Text(String sql, boolean readsProcess) {}
+
     String pasteInto(String sql) {
+        return textOf(sql).sql();
+    }
+
+    Text textOf(String sql) {
         if (!sql.contains("${") || !isSecure() && !session.sessionState().conf().variableSubstituteEnabled()) {
-            return sql;
+            return new Text(sql, false);
         }
         var text = new StringBuilder();
         List<Pasted> values = append(text, withoutVariablesInComments(sql), 0);
         checkComments(text.toString(), values);
-        return text.toString();
+        return new Text(text.toString(), values.stream().anyMatch(Pasted::isOfProcess));
     }
 
     /** Blanks their dollar signs. Spark too would paste values there, and one may end its comment. */

@@ -20,6 +20,7 @@ import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.night.NightSubmission;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,6 +100,29 @@ class NightProceduresTest {
         }
         session.sql(change);
         assertEquals("OUTPUT_EXISTS", errorOf(sql));
+    }
+
+    @Test
+    void aResultIsNotKeptIfAVariableLeadsToAChangedProperty() {
+        session.conf().set("day", "${system:night.test.day}");
+        try {
+            System.setProperty("night.test.day", "1");
+            assertEquals("", errorOf("SELECT ${day} AS n"));
+            assertEquals("", errorOf("SELECT ${day} AS n"));
+            System.setProperty("night.test.day", "2");
+            assertEquals("OUTPUT_EXISTS", errorOf("SELECT ${day} AS n"));
+        } finally {
+            System.clearProperty("night.test.day");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "night-refuses-equal-dataframe", failsWith = "OUTPUT_EXISTS")
+    void aResultOutlivesAnEqualDataFrameWithALambda() {
+        for (int run = 0; run < 2; run++) {
+            session.range(3).where("exists(array(id), a -> a > 0)").createOrReplaceTempView("frame");
+            assertEquals("", errorOf("FROM frame"));
+        }
     }
 
     @Test
