@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ class TextParametersTest {
             "big", "9007199254740993",
             "f", "0.1",
             "half", "1.5",
+            "rate", "0.0000001",
             "one", "01",
             "empty", "",
             "huge", "1e50",
@@ -93,6 +95,13 @@ class TextParametersTest {
             f = :f
             f IN (:f, :half)
             -f BETWEEN -:f AND :f
+            f = coalesce(:f, 0)
+            big BETWEEN :big AND 1e30
+            id + 16777216 BETWEEN f AND concat(:empty, '16777217')
+            NOT :big BETWEEN big + 1 AND 1e30
+            CAST(id AS DECIMAL(38)) * :rate BETWEEN 0.9e-7 AND 1.1e-7
+            CAST(id AS DECIMAL(38)) IN (:half, 1)
+            CAST(id AS DECIMAL(38)) <= coalesce(:half, 0)
             id < :half
             id * :half = 1.5
             id IN (:one)
@@ -147,6 +156,26 @@ class TextParametersTest {
         assertEquals("2", column("SELECT id FROM accounts"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            d >= :f;                                            0
+            d >= 0.1;                                           0
+            d = 0.1 OR d <=> 9.6;                               0 10
+            d < 0.1;                                            10
+            d > 9.6;                                            0
+            d BETWEEN 0.1 AND 9.6;                              0 10
+            d IN (0.1, 10.0);                                   0
+            d NOT IN (0.1, 10);                                 10
+            (d IN (0.1, NULL)) IS NULL AND d < 5;               10
+            d = CAST(d + 0.1 AS DECIMAL(9, 1));                 0 10
+            d + 5e37BD IN (0.1, 5e37BD);                        10
+            """)
+    void aFractionIsNotRoundedToAWideColumn(String condition, String left) {
+        session.sql("CREATE OR REPLACE TABLE wide AS SELECT CAST(id * 10 AS DECIMAL(38)) AS d FROM range(0, 2, 1, 1)");
+        session.sql("DELETE FROM wide WHERE " + condition);
+        assertEquals(left, column("FROM wide ORDER BY d"), condition);
+    }
+
     @Test
     void aViewKeepsTheMeaningOfItsParameter() {
         session.sql("CREATE TEMP VIEW chosen AS SELECT id FROM t WHERE acct = :acct");
@@ -164,6 +193,37 @@ class TextParametersTest {
     void whatIsNoExactNumberIsRefused(String name, String reason) {
         var refusal = assertThrows(Exception.class, () -> column("SELECT id FROM t WHERE acct = :" + name));
         assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            decode(acct, :acct, true, false)
+            acct = nvl2(id, :acct, :one)
+            acct = nvl(if(id > 0, :acct, NULL), :one)
+            acct IN (:acct, string(id))
+            exists(array(:acct, :one), a -> a = acct)
+            """)
+    void whatStaysTextIsComparedExactlyToo(String condition) {
+        assertEquals("1", column("SELECT id FROM t WHERE " + condition), condition);
+    }
+
+    @Test
+    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
+    void aSubquerysFractionIsNotRounded() {
+        assertEquals("", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) IN (SELECT 1.4)"), "rounded");
+    }
+
+    @Test
+    void aWideDecimalsBoundKeepsItsFraction() {
+        assertEquals("1", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) <= :half"), "rounded");
+        assertEquals("1", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) BETWEEN :f AND :half"), "rounded");
+    }
+
+    @Test
+    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
+    void soItDoesWithoutAnsiMode() {
+        session.conf().set("spark.sql.ansi.enabled", false);
+        aWideDecimalsBoundKeepsItsFraction();
     }
 
     private String column(String sql) {

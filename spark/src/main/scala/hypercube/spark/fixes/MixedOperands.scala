@@ -36,13 +36,26 @@ private final class MixedOperands(use: MixedOperands.Use, groups: Seq[Seq[Expres
         .filter(_ != NullType)
       val meetNumbers = types.forall(_.isInstanceOf[NumericType]) && (types.nonEmpty || use == Arithmetic)
       val numbers = if (meetNumbers) texts.flatMap(converted(_, types)) else Nil
-      if (numbers.size == texts.size) texts.zip(numbers) else Nil
+      if (numbers.size == texts.size && numbers.forall(keepsItsFraction(_, types))) texts.zip(numbers) else Nil
     }
   }
 
-  /** `-:x` has become a decimal by now, which may differ from the FLOAT that it meets. */
+  /** Beside a wide decimal, Spark would round away more of a fraction than it does of a text. */
+  private def keepsItsFraction(number: Expression, types: Seq[DataType]): Boolean = number match {
+    case Literal(value: Decimal, _) =>
+      val places = value.toJavaBigDecimal.stripTrailingZeros.scale
+      val wholeDigits = types.collect { case other: DecimalType => other.precision - other.scale }
+      use == Arithmetic && places <= DecimalType.MINIMUM_ADJUSTED_SCALE ||
+      wholeDigits.forall(_ + places <= DecimalType.MAX_PRECISION)
+    case _ => true
+  }
+
+  /** `-:x` or `coalesce(:x, 0)` has become a decimal by now, which may differ from the FLOAT that it meets. */
   private def isText(value: Expression): Boolean = value match {
     case UnaryMinus(Literal(_, _: DecimalType), _) => use != Arithmetic
+    case _: Coalesce | _: Nvl | _: If | _: CaseWhen | _: Greatest | _: Least
+        if value.dataType.isInstanceOf[DecimalType] =>
+      use == Comparison && constant(value).isDefined
     case _ => value.dataType.isInstanceOf[StringType]
   }
 
@@ -58,7 +71,8 @@ private final class MixedOperands(use: MixedOperands.Use, groups: Seq[Seq[Expres
       .map { digits =>
         val isFloat = types.contains(FloatType)
         val isDouble = types.contains(DoubleType) || use == Arithmetic && (isFloat || text.exists(_.isLetter))
-        if (isDouble || !isInDecimalRange(digits)) Literal(text.toDouble)
+        if (use == Comparison && types.contains(LongType) && text.toLongOption.isDefined) Literal(text.toLong)
+        else if (isDouble || !isInDecimalRange(digits)) Literal(text.toDouble)
         else if (isFloat) Literal(text.toFloat)
         else if (types.exists(_.isInstanceOf[DecimalType])) decimal(digits)
         else text.toLongOption.fold(decimal(digits))(Literal(_))
@@ -88,6 +102,9 @@ private object MixedOperands {
   }
 
   private def ofCall(name: String, arguments: Seq[Expression]): Option[MixedOperands] = name match {
+    case "between"
+        if arguments.headOption.exists(value => value.resolved && value.dataType.isInstanceOf[NumericType]) =>
+      Some(new MixedOperands(Comparison, arguments.tail.map(Seq(arguments.head, _))))
     case "between" | "equal_null" | "nullif" => of(Comparison, arguments)
     case "array_contains" | "array_position" | "array_remove" | "arrays_overlap" => of(Comparison, arguments)
     case "array" | "coalesce" | "greatest" | "ifnull" | "least" | "nvl" => of(Choice, arguments)
