@@ -7,6 +7,7 @@ Why things are as they are. The bugs that are still open are the [known issues](
 Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 
 - [A cancelled task left a spill on the disk for good](bug-abandoned-spills.md)
+- [`accept-loss` gave up the only image of the file tree](bug-accept-loss-gives-up-the-only-image.md)
 - [A machine that was cut off used up the retry budget with other executors' outputs](bug-accusation-with-small-cells.md)
 - [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
@@ -146,6 +147,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [93 queries waited for ever for covering queries that nobody ran](bug-followed-cover-never-ends.md)
 - [On another site's HDFS, a deposed NameNode hid loads and input](bug-foreign-hdfs-deposed-namenode.md)
 - [`expire` deleted versions that it was told to keep](bug-fraction-cut-to-whole-number.md)
+- [A fraction was rounded to fit a wide decimal](bug-fraction-rounded-to-wide-decimal.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
 - [One coordinator that could not start kept the cluster down](bug-full-disk-blocks-cold-start.md)
 - [A disk that had been full left a NameNode without images](bug-full-disk-leaves-namenode-without-images.md)
@@ -219,6 +221,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A night passed over an analyst's link that led nowhere](bug-night-ignored-a-broken-link.md)
 - [A night read the latest version although a setting named another](bug-night-ignores-version-setting.md)
 - [A night kept results of other settings and definitions](bug-night-keeps-results-of-other-definitions.md)
+- [A night kept a result after the environment had changed](bug-night-misses-nested-variable.md)
 - [A night's file could use hints, which its author cannot](bug-night-obeyed-hints.md)
 - [In a night, OFFSET and first() read an ordered LIMIT in the order of a key](bug-night-offset-of-a-laid-out-limit.md)
 - [Cells and layouts left Spark no memory](bug-night-out-of-heap.md)
@@ -319,6 +322,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
 - [A DELETE overwrote a column in the rows that it kept](bug-row-operation-column-overwritten.md)
 - [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
+- [A load from an HDFS in safe mode failed with "Cannot set times"](bug-safe-mode-refusal-names-no-way-out.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](bug-second-copy-outside-estimate.md)
@@ -337,6 +341,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
+- [`since` invented a total of outside rows](bug-since-invents-outside-total.md)
 - [`since` gave rows from outside the store as new](bug-since-keeps-outside-rows.md)
 - [`since` over a remembered stored view gave all tuples](bug-since-over-remembered-view.md)
 - [since refused a DataFrame over a replaced view](bug-since-over-replaced-view.md)
@@ -384,6 +389,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
 - [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
+- [A copy was marked as damaged because its DataNode did not answer](bug-unread-copy-marked-as-damaged.md)
 - [A query that was not reduced got a bound in place of its exact estimate](bug-unreduced-query-gets-a-bound.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [A query with an unset variable was published as having no hits](bug-unset-variable-finds-nothing.md)
