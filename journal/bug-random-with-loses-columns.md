@@ -11,3 +11,5 @@
 **Test.** `StoredViewPlansTest.aViewWithARandomWithClauseIsReadTwice`, and `aRandomWithThatReadsAnother` and `aDataFrameWithARandomWithIsReadTwice` in `ValidQueriesTest`.
 
 **Cost.** Such a definition may test an earlier form of its readers' filters as well as the last.
+
+**Still open.** An independent tester found that two readings of one such DataFrame over another fail with "key not found". No fix has been tried. `ValidQueriesTest.aDataFrameWithARandomWithOverAnotherIsReadTwice` is expected to fail.

@@ -34,3 +34,6 @@ So in a context that PySpark has started, which a default setting of its own sho
 **Cost.** Where the operator is not at the top of its stage, it ends a generated loop or a vector pipeline, also for jobs that do not split. That affects a Dataset's RDD, and PySpark's actions on a Spark of one's own. It was not timed.
 
 **Left as in Spark.** A plan with none of our operators, and a shuffle that the program adds to the RDD.
+
+**Still open.** An independent tester then saw parts overlap under a `LIMIT` without an order, a DataFrame's too, above a shuffle of a cached or locally checkpointed join, and above an exploded `collect_list`.
+No fix has been tried. `ActionsTest.soDoesOneAboveAShuffleOfACachedJoin` is expected to fail, and the other forms have no test.

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Named.named;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -215,6 +216,21 @@ class ActionsTest {
             for (var partition : partitionsOfASplit(sql, row -> row.getInt(0))) {
                 assertTrue(Ordering.natural().isOrdered(partition), "Rows are drawn in the order of their arrival");
             }
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "random-split-overlaps", failsWith = "in the order of their arrival")
+    void soDoesOneAboveAShuffleOfACachedJoin() {
+        var joined = spark.sql("SELECT hash(a.id, 5) AS h FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
+        joined.cache().createOrReplaceTempView("cached_join");
+        try {
+            for (var partition :
+                    partitionsOfASplit("SELECT /*+ REPARTITION(2, h) */ h FROM cached_join", row -> row.getInt(0))) {
+                assertTrue(Ordering.natural().isOrdered(partition), "Rows are drawn in the order of their arrival");
+            }
+        } finally {
+            joined.unpersist(true);
         }
     }
 

@@ -142,6 +142,21 @@ class ValidQueriesTest {
     }
 
     @Test
+    @KnownIssue(name = "nested-random-with-fails", failsWith = "key not found")
+    void aDataFrameWithARandomWithOverAnotherIsReadTwice() {
+        var session = sessions.get(0);
+        session.sql("""
+                WITH w AS (SELECT id, id % 5 AS g, nullif(id % 4, 3) AS n, pmod(hash(id), 20) AS src, rand() AS r FROM range(40))
+                SELECT a.id, a.g, b.n, b.src, a.r = b.r AS same FROM w a JOIN w b ON a.id = b.id""").createOrReplaceTempView("below");
+        session.sql("""
+                WITH w AS (SELECT *, rand() AS r FROM below)
+                SELECT a.id, a.g, b.n, b.src, a.same AND a.r = b.r AS same FROM w a JOIN w b ON a.id = b.id""").createOrReplaceTempView("above");
+        var query = "SELECT g FROM above WHERE id < 5 UNION ALL SELECT src FROM above WHERE id > 30";
+        var rows = assertDoesNotThrow(() -> session.sql(query).collectAsList());
+        assertEquals(14, rows.size());
+    }
+
+    @Test
     void eachCopyOfACachedRandomWithReadsTheCache() {
         var drawn = sessions.get(0)
                 .sql("WITH c AS (SELECT rand() FROM range(9)) SELECT * FROM c UNION ALL SELECT * FROM c");
