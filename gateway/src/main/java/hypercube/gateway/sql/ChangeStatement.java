@@ -74,13 +74,15 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         } else if (plan.exists(part -> part instanceof MergeIntoTable merge && merge.withSchemaEvolution())) {
             throw mistake("A MERGE cannot add columns, so leave out WITH SCHEMA EVOLUTION. A load with --evolve can.");
         } else {
-            declaredColumns().forEach(ChangeStatement::requireNoLength);
+            declaredColumns(plan).forEach(ChangeStatement::requireNoLength);
             SparkInternals.carryOut(session, plan);
         }
     }
 
-    private List<ColumnDefinition> declaredColumns() {
-        if (plan instanceof CreateTable create) {
+    private static List<ColumnDefinition> declaredColumns(LogicalPlan plan) {
+        if (plan instanceof PlanWithUnresolvedIdentifier late) {
+            return declaredColumns(withAnyName(late));
+        } else if (plan instanceof CreateTable create) {
             return asJava(create.columns());
         }
         return plan instanceof ReplaceTable replace ? asJava(replace.columns()) : List.of();
@@ -108,9 +110,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         if (plan instanceof UnresolvedWith with) {
             return targetOf(with.child());
         } else if (plan instanceof PlanWithUnresolvedIdentifier late) {
-            // An INSERT is built only once its IDENTIFIER clause has a value, but is of the same kind for any name.
-            Seq<String> anyName = asScala(List.of("name")).toList();
-            return targetOf(late.planBuilder().apply(anyName, late.children())).map(target -> late);
+            return targetOf(withAnyName(late)).map(target -> late);
         } else if (plan instanceof InsertIntoStatement insert) {
             return Optional.of(insert.table());
         } else if (plan instanceof V2CreateTablePlan create) {
@@ -126,6 +126,12 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                         CreateView.class)
                 .anyMatch(kind -> kind.isInstance(plan));
         return isFirstChild ? Optional.of(plan.children().head()) : Optional.empty();
+    }
+
+    /** Some statements are built only once their IDENTIFIER clause has a value, but are otherwise the same for any name. */
+    private static LogicalPlan withAnyName(PlanWithUnresolvedIdentifier late) {
+        Seq<String> anyName = asScala(List.of("name")).toList();
+        return late.planBuilder().apply(anyName, late.children());
     }
 
     private static Optional<Seq<String>> nameOf(LogicalPlan target, SparkSession session) {

@@ -200,6 +200,12 @@ class MisleadingStatementsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE %s (a CHAR(3))", "CREATE OR REPLACE TABLE %s (a VARCHAR(3))"})
+    void aTableWithAComputedNameHasNoLengthsEither(String create) {
+        assertRefused(ErrorCode.BAD_SQL, "Write STRING", () -> session.sql(create.formatted("IDENTIFIER('c' || '1')")));
+    }
+
     @Test
     void aChangeMayComputeItsTablesName() {
         session.sql("DECLARE suffix = '2'");
