@@ -55,6 +55,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A colon in a result's name failed its query at a URL](bug-colon-in-result-name.md)
 - [A comment became a part of a variable](bug-comment-becomes-part-of-variable.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
+- [A table with a computed name could declare CHAR and VARCHAR columns](bug-computed-name-allows-char.md)
 - [A change to a table with a computed name was forbidden](bug-computed-name-is-forbidden.md)
 - [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
 - [A constant was taken for the key of a grouping](bug-constant-taken-for-a-key.md)
