@@ -9,7 +9,6 @@ import org.apache.spark.sql.types.{DecimalType, DoubleType, StringType}
 /**
  * Spark compares a text with a decimal as two doubles, so that neighbours of over 15 digits tie. Rounding never reverses an
  * order, so that comparison stays, as a join's key too, and a second one between decimals settles its ties.
- * The same serves two decimals whose common type would pass 38 digits, where Spark rounds the longer fraction.
  */
 private object CompareTextExactly extends Rule[LogicalPlan] {
   private val DigitsOfADouble: Int = 15
@@ -31,35 +30,8 @@ private object CompareTextExactly extends Rule[LogicalPlan] {
           }
       }
 
-  private def exact(comparison: Expression): Option[Expression] =
-    withWholeText(comparison).orElse(withWholeFractions(comparison))
-
-  private def withWholeFractions(comparison: Expression): Option[Expression] = {
-    val scales = comparison.children.collect { case RoundedFraction(_, scale) => scale }
-    scales.maxOption.filter(_ => comparison.deterministic).map { scale =>
-      val operands = comparison.children
-        .map {
-          case RoundedFraction(number, _) => number
-          case other => other
-        }
-        .map(Cast(_, DecimalType(DecimalType.MAX_PRECISION, scale), None, EvalMode.TRY))
-      val tie = comparison.withNewChildren(operands)
-      // A value too large for such a fraction has matched another item of the list.
-      if (comparison.isInstanceOf[In]) Or(IsNull(operands.head), tie) else tie
-    }
-  }
-
-  private object RoundedFraction {
-    def unapply(cast: Cast): Option[(Expression, Int)] =
-      ImplicitCast.unapply(cast).map(_ => (cast.child.dataType, cast.dataType)).collect {
-        case (from: DecimalType, to: DecimalType)
-            if to.precision == DecimalType.MAX_PRECISION && to.scale < from.scale =>
-          (cast.child, from.scale)
-      }
-  }
-
   /** It is NULL where no decimal can hold the text. */
-  private def withWholeText(comparison: Expression): Option[Expression] = {
+  private def exact(comparison: Expression): Option[Expression] = {
     val casts = comparison.children.collect { case ImplicitCast(cast) if cast.dataType == DoubleType => cast }
     val types = casts.map(_.child.dataType)
     val long = types.collect { case decimal: DecimalType if decimal.precision > DigitsOfADouble => decimal }
