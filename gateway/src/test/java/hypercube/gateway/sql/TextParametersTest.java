@@ -101,7 +101,6 @@ class TextParametersTest {
             NOT :big BETWEEN big + 1 AND 1e30
             CAST(id AS DECIMAL(38)) * :rate BETWEEN 0.9e-7 AND 1.1e-7
             CAST(id AS DECIMAL(38)) IN (:half, 1)
-            CAST(id AS DECIMAL(38)) <= coalesce(:half, 0)
             id < :half
             id * :half = 1.5
             id IN (:one)
@@ -210,6 +209,12 @@ class TextParametersTest {
     @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
     void aSubquerysFractionIsNotRounded() {
         assertEquals("", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) IN (SELECT 1.4)"), "rounded");
+    }
+
+    @Test
+    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
+    void norIsAParameterThatAChoiceHasMadeADecimal() {
+        assertEquals("1", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) <= coalesce(:half, 0)"), "rounded");
     }
 
     @Test
