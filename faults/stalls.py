@@ -1,4 +1,4 @@
-"""Measures how long short queries stand still when one machine is lost. It is a benchmark, and has no limit to keep."""
+"""Measures how long short queries stand still when one machine is lost, and fails if that is longer than the documents allow."""
 
 import contextlib
 import itertools
@@ -29,6 +29,8 @@ CLIENTS = 3
 CALM_SECONDS = 4
 # The machine stays away until every query that began this soon after its loss has ended.
 WATCHED_SECONDS = 7
+# By then, docs/operating.md has every role of a lost machine given up or replaced.
+LONGEST_STALL_SECONDS = 15
 
 
 @contextlib.contextmanager
@@ -76,6 +78,10 @@ def measure(scene, loss, activity):
 def report(cluster, victim, losses, activities):
     scene = catalogue.Scene(cluster, None, random.Random(0), cluster.machines[victim])
     print(f"{'seconds':32}{'usual':>8}{'longest':>9}")
+    stalls = []
     for loss, activity in itertools.product(losses, activities):
         usual, longest = measure(scene, loss, activity)
         print(f"{loss:18}{activity:14}{usual:8.1f}{longest:9.1f}    {time.strftime('%T')}")
+        stalls.append(longest - usual)
+    print(f"The longest stall was {max(stalls):.1f} s, and {LONGEST_STALL_SECONDS} s are allowed")
+    return max(stalls) <= LONGEST_STALL_SECONDS
