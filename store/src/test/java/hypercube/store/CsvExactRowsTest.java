@@ -410,9 +410,18 @@ class CsvExactRowsTest {
     }
 
     @Test
+    void aMarginIsNoRowWhateverItHolds() {
+        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~All,49.2");
+        assertExactOrRefused("[a,x,8.5] [b,y,130.5]", "payee,day,most~a,x,8.5~b,y,130.5~All,,130.5");
+        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~Weighted average,49.2");
+        load(REPLACE, Map.of(), "currency,amount~AED,8.5~AFN,130.5~ALL,49.2");
+        assertEquals("[AED,8.5] [AFN,130.5] [ALL,49.2]", rows());
+    }
+
+    @Test
     @KnownIssue(name = "csv-summary-of-other-rows", failsWith = MISREAD)
     void aMeanOfRowsThatTheFileLacksIsNoRow() {
-        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~All,49.2");
+        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~Razem,49.2");
     }
 
     @Test

@@ -33,6 +33,9 @@ final class CsvTotals implements Serializable {
     private static final Pattern MEAN_LABEL =
             Pattern.compile("(?i)\\b(?:average|avg|mean|mittelwert|durchschnitt|moyenne)\\b");
 
+    /** pandas calls its margin All, whatever that holds. ALL is a currency. */
+    private static final Pattern MARGIN_LABEL = Pattern.compile("All|(?i:overall|weighted (?:average|avg|mean)):?");
+
     /** The names of columns that nobody sums, in which 3 follows 1 and 2. */
     private static final Pattern IDENTIFIERS = Pattern.compile("(?i)(?:.*[ _])?(?:id|no\\.?|nr\\.?|#|index|rank)");
 
@@ -300,7 +303,11 @@ final class CsvTotals implements Serializable {
         return holdsMeans(mark, namedMean ? 0 : Math.pow(10, 5 - 2 * signs))
                 || (hasGap(mark) ? holdsSums(mark, 2, 3) : holdsSums(mark, 3, 5))
                 || (signs > 0 && addsUpBeyondChance(mark))
-                || (isLast && isBareSum(mark));
+                || (isLast && isBareSum(mark))
+                || (isLast
+                        && named
+                        && MARGIN_LABEL.matcher(texts.get(0)).matches()
+                        && quantities(mark, 0).anyMatch(at -> mark.above.addends(at) > 0));
     }
 
     /** Whether half of its numbers are sums whose signs do not cancel out, one of them in this many digits. */
