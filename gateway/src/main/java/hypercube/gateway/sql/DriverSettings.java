@@ -5,6 +5,7 @@ import hypercube.spark.GroupLimitsExtension;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SafeSettings;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.spark.fixes.StagedWrites;
 import hypercube.spark.foreign.ForeignTablesExtension;
 import hypercube.spark.limits.GreedyTaskPlugin;
 import hypercube.spark.limits.ValueLimitsExtension;
@@ -43,6 +44,7 @@ public final class DriverSettings {
             // On, it saves fetches between two executors of one machine, which our clusters do not have. Keep it
             // off while only a shuffle's writer can check its index, as the same entry tells.
             Map.entry("spark.shuffle.readHostLocalDisk", "false"),
+            Map.entry("spark.sql.sources.commitProtocolClass", StagedWrites.class.getName()),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // On, it saves some fetches over the network, a gain that we have not measured and that has no journal
             // entry. A final aggregate is small, and must not wait for a slot on a machine that is joining another

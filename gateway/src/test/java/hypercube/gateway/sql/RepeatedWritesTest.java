@@ -1,0 +1,114 @@
+package hypercube.gateway.sql;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.gateway.GatewaySetting;
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.function.FailableRunnable;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.spark.SparkConf;
+import org.apache.spark.internal.io.FileCommitProtocol;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A DataFrame's write to a path at which another write has crashed, is being cancelled, or begins. */
+@Tag("slow")
+class RepeatedWritesTest {
+    private static SparkSession spark;
+    private static volatile FailableRunnable<Exception> betweenTasks;
+
+    @TempDir
+    File out;
+
+    /** With one core, a task begins only when the one before it has committed. */
+    @BeforeAll
+    static void start(@TempDir File store) {
+        var conf = new SparkConf()
+                .setMaster("local[1]")
+                .set("spark.ui.enabled", "false")
+                .set(GatewaySetting.STORE.key(), store.toString());
+        spark = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void anAppendPublishesNothingOfAWriteThatCrashed(@TempDir File crashed) {
+        hundredRows(() -> FileUtils.copyDirectory(out, crashed)).parquet(out.toString());
+        hundredRows(() -> {}).parquet(crashed.toString());
+        assertEquals(100, spark.read().parquet(crashed.toString()).count());
+        assertTrue(new File(crashed, "_SUCCESS").exists());
+    }
+
+    @Test
+    void aWriteLosesNothingWhenAnotherIsCancelled() {
+        String protocol = spark.sessionState().conf().fileCommitProtocolClass();
+        hundredRows(() -> {
+                    var job = Job.getInstance();
+                    FileOutputFormat.setOutputPath(job, new Path(out.toString()));
+                    var other = FileCommitProtocol.instantiate(protocol, "other", out.toString(), false);
+                    other.setupJob(job);
+                    other.abortJob(job);
+                })
+                .parquet(out.toString());
+        assertEquals(100, spark.read().parquet(out.toString()).count());
+    }
+
+    @Test
+    void aWriteWhoseFilesAnOverwriteHasDeletedPublishesNone() {
+        var write = hundredRows(() -> FileUtils.cleanDirectory(out));
+        assertThrows(FileNotFoundException.class, () -> write.parquet(out.toString()));
+        assertEquals(List.of(), List.of(out.list()));
+    }
+
+    @Test
+    void aDynamicOverwriteReplacesOnlyItsOwnPartitions() {
+        for (var rows : List.of("(1, 'a b'), (2, 'c:%'), (3, NULL)", "(4, 'c:%'), (5, 'd')")) {
+            spark.sql("FROM VALUES %s AS t(id, part)".formatted(rows))
+                    .write()
+                    .mode("overwrite")
+                    .option("partitionOverwriteMode", "dynamic")
+                    .partitionBy("part")
+                    .parquet(out.toString());
+        }
+        var written = spark.read().parquet(out.toString()).orderBy("id").selectExpr("concat_ws(' ', id, part)");
+        assertEquals(
+                List.of("1 a b", "3", "4 c:%", "5 d"),
+                written.as(Encoders.STRING()).collectAsList());
+    }
+
+    private static DataFrameWriter<Row> hundredRows(FailableRunnable<Exception> afterFifty) {
+        betweenTasks = afterFifty;
+        UDF1<Long, Long> same = id -> {
+            if (id == 50) {
+                betweenTasks.run();
+            }
+            return id;
+        };
+        return spark.range(0, 100, 1, 2)
+                .select(udf(same, DataTypes.LongType).apply(col("id")).as("id"))
+                .write()
+                .mode("append");
+    }
+}

@@ -1,0 +1,13 @@
+# A `df.write` that was run again doubled or lost rows
+
+**Found by.** An independent tester, who read Spark's commit protocol.
+
+**How it showed.** An append lost its gateway and was run again at the next, which gave 334,192 rows for 240,000. A PySpark program was killed and at once run again with `overwrite`, which succeeded with 188,969.
+
+**Cause.** Hadoop's committer keeps every write's finished tasks in `_temporary/0`, publishes whatever it finds there, and deletes the whole folder when any write ends.
+
+**Fix.** `StagedWrites` sends each file the way that Spark has for partitions outside a table's folder: to a staging folder of the job, from which only the files in the tasks' reports are moved.
+
+**Test.** `RepeatedWritesTest`.
+
+**Cost.** One listing for each write. Hadoop's committers are no longer used, so one for an object store needs `spark.sql.sources.commitProtocolClass`.
