@@ -19,9 +19,12 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -31,9 +34,11 @@ import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.execution.command.DDLUtils;
+import org.apache.spark.sql.hypercube.StoredMapInputRdd;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -269,6 +274,38 @@ class ArbitraryChoicesTest {
             spark.conf().set("spark.sql.shuffle.partitions", LocalSpark.CORES);
         }
         assertTrue(fuse.exists(), "an executor died");
+    }
+
+    /** Adaptive execution runs the three shuffles first. The job that reads them then finds a part of each gone, with its stored input. */
+    @Test
+    void shufflesAboveOneThatComesOutOtherwiseAreAllMadeAgain() throws Exception {
+        UDF0<Integer> salt = () -> ThreadLocalRandom.current().nextInt();
+        spark.udf().register("salt", udf(salt, DataTypes.IntegerType).asNondeterministic());
+        var query = spark.sql("""
+                SELECT /*+ REPARTITION(3, id) */ id, count(*) OVER (PARTITION BY -id) + n FROM (
+                  SELECT id, count(*) OVER (PARTITION BY s) AS n FROM (SELECT id, salt() AS s FROM range(0, 2000, 1, 2)))""");
+        var rows = query.queryExecution().toRdd();
+        var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+        int shuffles = 0;
+        for (RDD<?> rdd = rows;
+                rdd.dependencies().nonEmpty();
+                rdd = rdd.dependencies().head().rdd()) {
+            if (rdd instanceof StoredMapInputRdd) {
+                var blocks = SparkEnv.get().blockManager().master();
+                var block = new RDDBlockId(rdd.id(), 0);
+                blocks.removeBlock(block);
+                Eventually.holds(
+                        "both copies are gone", () -> blocks.getLocations(block).isEmpty());
+            } else if (rdd.dependencies().head() instanceof ShuffleDependency<?, ?, ?> shuffle) {
+                var outputs = tracker.shuffleStatuses().apply(shuffle.shuffleId());
+                tracker.unregisterMapOutput(shuffle.shuffleId(), 0, outputs.mapStatuses()[0].location());
+                shuffles++;
+            }
+        }
+        var ids = rows.toJavaRDD().map(row -> row.getLong(0)).collect();
+        assertEquals(
+                List.of(3, 2000, 2000),
+                List.of(shuffles, ids.size(), Set.copyOf(ids).size()));
     }
 
     /** The pages of one list go to several reducers, and a list that is collected again has another order. */

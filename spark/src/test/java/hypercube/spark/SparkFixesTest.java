@@ -117,6 +117,10 @@ class SparkFixesTest {
             true;  SELECT id, sum(id / 3) OVER (PARTITION BY id % 7) FROM range(0, 99, 1, 2) ORDER BY id
             true;  SELECT /*+ MERGE(b) */ * FROM (SELECT max(id) AS id FROM range(0, 99, 1, 2) GROUP BY id % 50) LEFT JOIN range(0, 99, 1, 2) b USING (id) LIMIT 9
             true;  SELECT /*+ REPARTITION(11, spelt) */ name COLLATE UTF8_BINARY AS spelt FROM (SELECT DISTINCT char(id) COLLATE UTF8_LCASE AS name FROM range(65, 99, 1, 2))
+            true;  SELECT /*+ REPARTITION(3) */ id, aes_encrypt(string(id), '0123456789abcdef') FROM range(0, 99, 1, 2)
+            true;  WITH RECURSIVE r(n) AS (SELECT id FROM range(0, 200, 1, 2) UNION ALL SELECT n + 200 FROM r WHERE n < 200) SELECT /*+ REPARTITION(3) */ n, uuid() FROM r
+            true;  WITH RECURSIVE r(n) AS (SELECT any_value(id) FROM range(0, 200, 1, 2) GROUP BY id % 150 UNION ALL SELECT n + 200 FROM r WHERE n < 200) SELECT /*+ REPARTITION(3) */ n FROM r
+            false; WITH RECURSIVE r(n) AS (SELECT id FROM range(0, 200, 1, 2) UNION ALL SELECT n + 200 FROM r WHERE n < 200) SELECT /*+ REPARTITION(3) */ n FROM r
             false; SELECT DISTINCT char(id) COLLATE UTF8_LCASE FROM range(65, 99, 1, 2)
             false; SELECT count(*) FROM (SELECT id FROM range(0, 99, 1, 2) LIMIT 9)
             false; SELECT id % 7, sum(id / 3), count(DISTINCT id) FROM range(0, 99, 1, 2) GROUP BY 1

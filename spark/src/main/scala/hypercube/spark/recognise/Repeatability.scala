@@ -105,7 +105,7 @@ object Repeatability {
   }
 
   /**
-   * Whether it rounds a floating sum, reads live data or encrypts, which may draw a random vector. A scalar subquery is
+   * Whether it rounds a floating sum, reads live data or encrypts. A scalar subquery is
    * computed before any task runs, so every attempt at a task has the same value.
    */
   private def drifts(plan: LogicalPlan): Boolean = plan.exists {
@@ -116,9 +116,14 @@ object Repeatability {
       node.expressions.exists(_.exists {
         case scalar: ScalarSubquery if !scalar.isCorrelated => false
         case subquery: SubqueryExpression => drifts(subquery.plan)
-        case call: StaticInvoke => call.functionName == "aesEncrypt"
-        case other => isFloatingSum(other)
+        case other => encrypts(other) || isFloatingSum(other)
       })
+  }
+
+  /** Spark calls that deterministic, although it may draw a random vector. */
+  def encrypts(value: Expression): Boolean = value match {
+    case call: StaticInvoke => call.functionName == "aesEncrypt"
+    case _ => false
   }
 
   /** A source that has neither a list of files nor a version, such as a database, may change between two readings. */

@@ -65,6 +65,8 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
     case groups: BaseAggregateExec if choosesASpelling(groups) => true
     case _: BroadcastExchangeLike => false
     case cache: InMemoryTableScanExec => !Repeatability.isRepeatable(cache.relation)
+    case loop: UnionLoopExec =>
+      loop.limit.nonEmpty || !Seq(loop.anchor, loop.recursion).forall(Repeatability.isRepeatable)
     case stage: QueryStageExec => mayDiffer(stage.plan)
     case adaptive: AdaptiveSparkPlanExec => mayDiffer(adaptive.executedPlan)
     case reused: ReusedExchangeExec => mayDiffer(reused.child)
@@ -84,6 +86,6 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
     case _: UserDefinedExpression => !value.deterministic
     case call: AggregateExpression if call.mode == Final || call.mode == Complete =>
       call.dataType == DoubleType || !Repeatability.ignoresOrder(call)
-    case _ => !value.deterministic && value.children.forall(_.deterministic)
+    case _ => Repeatability.encrypts(value) || !value.deterministic && value.children.forall(_.deterministic)
   }
 }

@@ -98,11 +98,12 @@ private object SortBeforeRandomValues {
     case _ => rows.outputOrdering.nonEmpty
   }
 
-  /** Whether the rows may have an order that the plan does not tell, as when sorted partitions have been coalesced. */
+  /** Whether the rows may have an order that the plan does not tell, as those of coalesced partitions, a recursion or a database. */
   private def hasHiddenOrder(rows: SparkPlan): Boolean = !isOrdered(rows) && mayHaveBeenSorted(rows)
 
   def mayHaveBeenSorted(rows: SparkPlan): Boolean = rows match {
     case _: SortExec | _: TakeOrderedAndProjectExec => true
+    case _: UnionLoopExec | _: RowDataSourceScanExec => true
     case _: Exchange => false
     case scan: RDDScanExec => PlanInternals.isUnordered(scan.rdd)
     case scan: ExternalRDDScanExec[_] => PlanInternals.isUnordered(scan.rdd)
