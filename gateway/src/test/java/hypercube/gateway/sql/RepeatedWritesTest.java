@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import static org.apache.spark.sql.RowFactory.create;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -23,6 +24,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -84,8 +86,9 @@ class RepeatedWritesTest {
 
     @Test
     void aDynamicOverwriteReplacesOnlyItsOwnPartitions() {
-        for (var rows : List.of("(1, 'a b'), (2, 'c:%'), (3, NULL)", "(4, 'c:%'), (5, 'd')")) {
-            spark.sql("FROM VALUES %s AS t(id, part)".formatted(rows))
+        var first = List.of(create(1, "a b"), create(2, "c:%"), create(3, null));
+        for (var rows : List.of(first, List.of(create(4, "c:%"), create(5, "d")))) {
+            spark.createDataFrame(rows, StructType.fromDDL("id INT, part STRING"))
                     .write()
                     .mode("overwrite")
                     .option("partitionOverwriteMode", "dynamic")
