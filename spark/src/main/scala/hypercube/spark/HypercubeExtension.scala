@@ -67,6 +67,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectQueryStagePrepRule(session =>
       new FitShufflesToLayout(() => QueryReducer.shardsOfBatch(session.asInstanceOf[SparkSession])))
     Seq(
+      new ShuffleBeforeRereadingChoice(PhysicalPlans.readsOurOperators),
       new SortBeforeRandomValues(PhysicalPlans.readsOurOperators),
       new ChecksumUnrepeatableShuffles(PhysicalPlans.readsOurOperators)
     )

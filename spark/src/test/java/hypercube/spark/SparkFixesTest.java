@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapGroupsFunction;
@@ -15,8 +16,12 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.execution.joins.BroadcastNestedLoopJoinExec;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.hypercube.ChecksummedShuffleExec;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +107,41 @@ class SparkFixesTest {
                 })
                 .toList();
         assertEquals(answers.get(0), answers.get(1));
+    }
+
+    /** The function stands for an order of rows that changes with every reading. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT /*+ BROADCAST(b) */ count(*) = 200 AND count(DISTINCT b.id) = 200 FROM range(200) b LEFT JOIN chosen c ON c.id >= b.id AND c.id < b.id + 1",
+                "SELECT /*+ BROADCAST(b) */ count(*) = 200 AND count(DISTINCT b.id) = 200 FROM chosen c FULL JOIN range(200) b ON c.id >= b.id AND c.id < b.id + 1",
+                "SELECT /*+ SHUFFLE_REPLICATE_NL(b) */ count(*) = 3 * count(DISTINCT c.id) FROM chosen c, range(0, 3, 1, 3) b"
+            })
+    void aNestedLoopSeesOneChoiceOfItsInput(String query) {
+        UDF0<Boolean> coin = () -> ThreadLocalRandom.current().nextBoolean();
+        for (var session : List.of(fixed, pairwise)) {
+            session.udf()
+                    .register("coin", functions.udf(coin, DataTypes.BooleanType).asNondeterministic());
+            var chosen = "WITH chosen AS (SELECT id FROM range(0, 200, 1, 2) WHERE coin()) ";
+            assertEquals(new Answer(List.of("true")), Answer.of(session.sql(chosen + query)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            true;  SELECT id FROM range(0, 99, 1, 2) LIMIT 9
+            true;  SELECT id FROM range(0, 99, 1, 2) ORDER BY id % 2 LIMIT 9
+            true;  SELECT any_value(id) AS id FROM range(0, 99, 1, 2) GROUP BY id % 7
+            true;  SELECT row_number() OVER (PARTITION BY id % 7 ORDER BY id % 2) + id AS id FROM range(0, 99, 1, 2)
+            true;  SELECT max(id) + rand() AS id FROM range(0, 99, 1, 2) GROUP BY id % 7
+            false; SELECT max(id) AS id FROM range(0, 99, 1, 2) GROUP BY id % 7
+            """)
+    void forThatItShufflesAnInputThatChooses(boolean isShuffled, String input) {
+        pairwise.conf().set("spark.sql.adaptive.enabled", false);
+        var query = "SELECT /*+ BROADCAST(b) */ * FROM range(9) b LEFT JOIN (" + input + ") c ON c.id > b.id";
+        var loop =
+                pairwise.sql(query).queryExecution().executedPlan().find(BroadcastNestedLoopJoinExec.class::isInstance);
+        assertEquals(isShuffled, ((BroadcastNestedLoopJoinExec) loop.get()).right() instanceof ShuffleExchangeExec);
     }
 
     /** A loss may fail a query whose shuffles have checksums, so an ordinary one must have none. */

@@ -2,7 +2,13 @@ package hypercube.spark.fixes
 
 import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.PlanOptimizerBarriers
-import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit, PhysicalPlans, SortBeforeRandomValues}
+import hypercube.spark.rules.{
+  ChecksumUnrepeatableShuffles,
+  KeepOrderUnderLimit,
+  PhysicalPlans,
+  ShuffleBeforeRereadingChoice,
+  SortBeforeRandomValues
+}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -61,8 +67,10 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     val everywhere = (_: SparkPlan) => HypercubeSettings.areFixesEnabled(SQLConf.get)
     Seq(
       new KeepOrderUnderLimit(everywhere),
+      new ShuffleBeforeRereadingChoice(everywhere),
       new SortBeforeRandomValues(everywhere),
-      new ChecksumUnrepeatableShuffles(everywhere))
+      new ChecksumUnrepeatableShuffles(everywhere)
+    )
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectColumnar(_ =>
       new ColumnarRule { override def preColumnarTransitions: Rule[SparkPlan] = AggregateBeforePlaceholders })

@@ -27,6 +27,8 @@ import org.apache.spark.sql.types.DoubleType
  * @param appliesTo which shuffles to check. The join answers for those above it, and the extension of fixes for the others
  */
 private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
+  import ChecksumUnrepeatableShuffles._
+
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case checked: ChecksummedShuffleExec => checked
     case words: WordExchangeExec if words.isChecked => words
@@ -59,20 +61,27 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
 
   /** The driver keeps a broadcast, so what lies below one is never computed again. */
   private def mayDiffer(rows: SparkPlan): Boolean = rows match {
-    case _: GlobalLimitExec | _: LocalLimitExec | _: ChecksummedShuffleExec => true
+    case _: ChecksummedShuffleExec => true
     case words: WordExchangeExec if words.isChecked => true
-    case _: MapGroupsExec | _: CoGroupExec | _: FlatMapGroupsInBatchExec | _: FlatMapCoGroupsInBatchExec => true
-    case groups: BaseAggregateExec if choosesASpelling(groups) => true
     case _: BroadcastExchangeLike => false
-    case cache: InMemoryTableScanExec => !Repeatability.isRepeatable(cache.relation)
-    case loop: UnionLoopExec =>
-      loop.limit.nonEmpty || !Seq(loop.anchor, loop.recursion).forall(Repeatability.isRepeatable)
     case stage: QueryStageExec => mayDiffer(stage.plan)
     case adaptive: AdaptiveSparkPlanExec => mayDiffer(adaptive.executedPlan)
     case reused: ReusedExchangeExec => mayDiffer(reused.child)
-    case _ =>
-      rows.expressions.exists(_.exists(isUnrepeatable)) || SortBeforeRandomValues.cannotMend(rows) ||
-      rows.children.exists(mayDiffer)
+    case _ => varies(rows) || rows.children.exists(mayDiffer)
+  }
+}
+
+private object ChecksumUnrepeatableShuffles {
+
+  /** Whether one operator may give other rows for the same input, and no sort of that input would help. */
+  def varies(operator: SparkPlan): Boolean = operator match {
+    case _: GlobalLimitExec | _: LocalLimitExec => true
+    case _: MapGroupsExec | _: CoGroupExec | _: FlatMapGroupsInBatchExec | _: FlatMapCoGroupsInBatchExec => true
+    case groups: BaseAggregateExec if choosesASpelling(groups) => true
+    case cache: InMemoryTableScanExec => !Repeatability.isRepeatable(cache.relation)
+    case loop: UnionLoopExec =>
+      loop.limit.nonEmpty || !Seq(loop.anchor, loop.recursion).forall(Repeatability.isRepeatable)
+    case _ => operator.expressions.exists(_.exists(isUnrepeatable)) || SortBeforeRandomValues.cannotMend(operator)
   }
 
   /** Under a collation, whichever of 'a' and 'A' comes first is the group's key. */

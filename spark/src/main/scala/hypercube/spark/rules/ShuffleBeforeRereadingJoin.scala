@@ -32,10 +32,14 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
     // Spark has left out the exchanges above a single cell, so its rows must stay together.
     case _ if isCubeOutput(plan) && plan.outputPartitioning == SinglePartition =>
       ShuffleExchangeExec(SinglePartition, plan)
-    case _ if isCubeOutput(plan) =>
-      val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
-      ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, REBALANCE_PARTITIONS_BY_COL)
+    case _ if isCubeOutput(plan) => dealtOut(plan)
     case _ => plan.mapChildren(shuffled)
+  }
+
+  /** There are two partitions at least, since [[SortBeforeRandomValues]] does not guard a shuffle into one. */
+  def dealtOut(rows: SparkPlan): SparkPlan = {
+    val keys = Literal(0) +: rows.output.filter(column => RowOrdering.isOrderable(column.dataType))
+    ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions.max(2)), rows, REBALANCE_PARTITIONS_BY_COL)
   }
 
   /** A single cell is one task already, and its estimate covers that task's loss. */
