@@ -2,6 +2,7 @@ package hypercube.gateway.sql;
 
 import static org.apache.spark.sql.RowFactory.create;
 import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.concat_ws;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -88,14 +89,16 @@ class RepeatedWritesTest {
     void aDynamicOverwriteReplacesOnlyItsOwnPartitions() {
         var first = List.of(create(1, "a b"), create(2, "c:%"), create(3, null));
         for (var rows : List.of(first, List.of(create(4, "c:%"), create(5, "d")))) {
-            spark.createDataFrame(rows, StructType.fromDDL("id INT, part STRING"))
+            spark.createDataFrame(
+                            rows,
+                            new StructType().add("id", DataTypes.IntegerType).add("part", DataTypes.StringType))
                     .write()
                     .mode("overwrite")
                     .option("partitionOverwriteMode", "dynamic")
                     .partitionBy("part")
                     .parquet(out.toString());
         }
-        var written = spark.read().parquet(out.toString()).orderBy("id").selectExpr("concat_ws(' ', id, part)");
+        var written = spark.read().parquet(out.toString()).orderBy("id").select(concat_ws(" ", col("id"), col("part")));
         assertEquals(
                 List.of("1 a b", "3", "4 c:%", "5 d"),
                 written.as(Encoders.STRING()).collectAsList());
