@@ -34,7 +34,6 @@ import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.execution.command.DDLUtils;
-import org.apache.spark.sql.hypercube.StoredMapInputRdd;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.BlockId;
@@ -279,33 +278,57 @@ class ArbitraryChoicesTest {
     /** Adaptive execution runs the three shuffles first. The job that reads them then finds a part of each gone, with its stored input. */
     @Test
     void shufflesAboveOneThatComesOutOtherwiseAreAllMadeAgain() throws Exception {
+        var rows = saltedIds().queryExecution().toRdd();
+        assertEquals(3, loseFirstPartitions(rows));
+        assertEachSaltedId(rows.toJavaRDD().map(row -> row.getLong(0)).collect());
+    }
+
+    @Test
+    void aCacheAboveThemIsFilledAgainAsAWholeOrNotAtAll() throws Exception {
+        var cached = saltedIds().cache();
+        try {
+            var planned = cached.select("id").as(Encoders.LONG());
+            assertEachSaltedId(planned.collectAsList());
+            assertEquals(3, loseFirstPartitions(planned.queryExecution().toRdd()));
+            var failure = assertThrows(Exception.class, () -> assertEachSaltedId(planned.collectAsList()));
+            assertTrue(failure.getMessage().contains("[WORKERS_LOST] Part of a cached"), failure::toString);
+            assertEachSaltedId(cached.select("id").as(Encoders.LONG()).collectAsList());
+        } finally {
+            cached.unpersist(true);
+        }
+    }
+
+    private static Dataset<Row> saltedIds() {
         UDF0<Integer> salt = () -> ThreadLocalRandom.current().nextInt();
         spark.udf().register("salt", udf(salt, DataTypes.IntegerType).asNondeterministic());
-        var query = spark.sql("""
-                SELECT /*+ REPARTITION(3, id) */ id, count(*) OVER (PARTITION BY -id) + n FROM (
-                  SELECT id, count(*) OVER (PARTITION BY s) AS n FROM (SELECT id, salt() AS s FROM range(0, 2000, 1, 2)))""");
-        var rows = query.queryExecution().toRdd();
+        return spark.sql("""
+                SELECT /*+ REPARTITION(3, s) */ id, s, count(*) OVER (PARTITION BY -id) + n AS n FROM (
+                  SELECT *, count(*) OVER (PARTITION BY s) AS n FROM (SELECT id, salt() AS s FROM range(0, 2000, 1, 2)))""");
+    }
+
+    private static void assertEachSaltedId(List<Long> ids) {
+        assertEquals(List.of(2000, 2000), List.of(ids.size(), Set.copyOf(ids).size()));
+    }
+
+    /** Deletes the first map output of each shuffle, and the first block of all that is stored or cached. Returns the number of shuffles. */
+    private static int loseFirstPartitions(RDD<?> rows) throws Exception {
         var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+        var blocks = SparkEnv.get().blockManager().master();
         int shuffles = 0;
         for (RDD<?> rdd = rows;
                 rdd.dependencies().nonEmpty();
                 rdd = rdd.dependencies().head().rdd()) {
-            if (rdd instanceof StoredMapInputRdd) {
-                var blocks = SparkEnv.get().blockManager().master();
-                var block = new RDDBlockId(rdd.id(), 0);
-                blocks.removeBlock(block);
-                Eventually.holds(
-                        "both copies are gone", () -> blocks.getLocations(block).isEmpty());
-            } else if (rdd.dependencies().head() instanceof ShuffleDependency<?, ?, ?> shuffle) {
-                var outputs = tracker.shuffleStatuses().apply(shuffle.shuffleId());
-                tracker.unregisterMapOutput(shuffle.shuffleId(), 0, outputs.mapStatuses()[0].location());
+            var block = new RDDBlockId(rdd.id(), 0);
+            blocks.removeBlock(block);
+            Eventually.holds(
+                    "every copy is gone", () -> blocks.getLocations(block).isEmpty());
+            if (rdd.dependencies().head() instanceof ShuffleDependency<?, ?, ?> shuffle) {
+                var first = tracker.shuffleStatuses().apply(shuffle.shuffleId()).mapStatuses()[0];
+                tracker.unregisterMapOutput(shuffle.shuffleId(), 0, first.location());
                 shuffles++;
             }
         }
-        var ids = rows.toJavaRDD().map(row -> row.getLong(0)).collect();
-        assertEquals(
-                List.of(3, 2000, 2000),
-                List.of(shuffles, ids.size(), Set.copyOf(ids).size()));
+        return shuffles;
     }
 
     /** The pages of one list go to several reducers, and a list that is collected again has another order. */

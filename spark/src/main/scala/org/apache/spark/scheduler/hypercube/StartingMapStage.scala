@@ -24,6 +24,12 @@ final class StartingMapStage private (stage: ShuffleMapStage) {
     output <- Option(current).orElse(Option(lost))
   } yield output.checksumValue
 
+  /** The partitions that once had an output. */
+  def lostPartitions: Set[Int] = {
+    val lost = tracker.shuffleStatuses(stage.shuffleDep.shuffleId).mapStatusesDeleted
+    lost.indices.filter(lost(_) != null).toSet
+  }
+
   /** Spark then runs the stage's other tasks too, after those that it is launching. */
   def forgetOutputs(): Unit = tracker.unregisterAllMapAndMergeOutput(stage.shuffleDep.shuffleId)
 }

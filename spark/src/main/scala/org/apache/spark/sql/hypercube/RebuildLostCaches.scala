@@ -8,7 +8,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.{CachedRDDBuilder, InMemoryRelation}
 
 /**
- * Plans a cached DataFrame afresh if it was computed from a [[ReplicatedRdd]] that has since been lost.
+ * Plans a cached DataFrame afresh if it was computed from stored rows that have since been lost.
  *
  * Spark would compute the missing partitions from their lineage, which ends at the lost rows. Other rows cannot stand
  * in for those, since the join's filters and routing were made for them. So the whole cache is filled again.
@@ -34,5 +34,5 @@ final class RebuildLostCaches(session: SparkSession) extends Rule[LogicalPlan] {
   /** The accessor would run the cached query if that has not happened yet, so the field is read. */
   private def isLost(cache: CachedRDDBuilder): Boolean =
     Option(FieldUtils.readField(cache, "_cachedColumnBuffers", true).asInstanceOf[RDD[_]])
-      .exists(ReplicatedRdd.under(_).exists(_.isLost))
+      .exists(rows => ReplicatedRdd.under(rows).exists(_.isLost) || StoredMapInputRdd.cannotComplete(rows))
 }

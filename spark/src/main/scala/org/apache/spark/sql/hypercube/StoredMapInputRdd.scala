@@ -4,12 +4,14 @@ import java.io.ObjectOutputStream
 
 import scala.reflect.classTag
 
+import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.{InterruptibleIterator, Partition, SparkEnv, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.StartingMapStage
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
-import org.apache.spark.storage.{RDDBlockId, StorageLevel}
+import org.apache.spark.sql.columnar.CachedBatch
+import org.apache.spark.storage.{BlockId, RDDBlockId, StorageLevel}
 
 /**
  * The rows that a shuffle's map tasks read, kept on the disks of two executors, so that a lost map output is made again
@@ -24,9 +26,12 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
   private val executors = new SparkSchedulerState(context).executors
 
   /** Goes up whenever a shuffle below has come out otherwise, since what was stored before then fits none of its rows. */
-  private var generation = 0
+  @volatile private var generation = 0
   private val blocksPerGeneration = rows.getNumPartitions
-  @transient private var inputChecksums = Option.empty[Seq[Long]]
+  @transient @volatile private var inputChecksums = Option.empty[Seq[Long]]
+
+  /** Partitions whose rows may be in a cached DataFrame. Spark would not drop that if they came out otherwise. */
+  private var irreplaceable = Set.empty[Int]
 
   /** Spark's scheduler serializes the RDD for each attempt at its stage, and has no other hook for that moment. */
   private def writeObject(out: ObjectOutputStream): Unit = {
@@ -38,9 +43,20 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
         stage.forgetOutputs()
       }
       inputChecksums = Some(latest)
+      val lost = stage.lostPartitions
+      irreplaceable = if (lost.nonEmpty && feedsACache) lost else Set.empty
     }
     out.defaultWriteObject()
   }
+
+  private def feedsACache: Boolean = context.getPersistentRDDs.values.exists { cache =>
+    cache.elementClassTag == classTag[CachedBatch] && Lineage.of(cache).contains(this) &&
+    StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions
+  }
+
+  /** Whether both copies of some partition are gone. */
+  def isLost: Boolean =
+    inputChecksums.nonEmpty && StoredMapInputRdd.missingBlocks(this, generation * blocksPerGeneration) > 0
 
   def discard(): Unit = if (!context.isStopped) context.unpersistRDD(id, blocking = false)
 
@@ -55,6 +71,12 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     }
     var isNew = false
     def computed() = {
+      if (irreplaceable(partition.index)) {
+        throw new CodedException(
+          ErrorCode.WORKERS_LOST,
+          "Part of a cached DataFrame was lost, and might come out otherwise than the rest. Make the query anew, or unpersist it."
+        )
+      }
       isNew = true
       rows.iterator(partition, task).map(_.asInstanceOf[UnsafeRow].copy().getBytes)
     }
@@ -68,5 +90,17 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
       row.pointTo(bytes, bytes.length)
       row
     }
+  }
+}
+
+private[hypercube] object StoredMapInputRdd {
+
+  /** Whether the cache lacks partitions, and has lost stored rows that they are computed from. */
+  def cannotComplete(cache: RDD[_]): Boolean =
+    Lineage.of(cache).collect { case stored: StoredMapInputRdd => stored }.exists(_.isLost) && missingBlocks(cache) > 0
+
+  private def missingBlocks(rdd: RDD[_], first: Int = 0): Int = {
+    val blocks = Array.tabulate[BlockId](rdd.getNumPartitions)(at => RDDBlockId(rdd.id, first + at))
+    rdd.context.env.blockManager.master.getLocations(blocks).count(_.isEmpty)
   }
 }
