@@ -58,13 +58,18 @@ final class SessionReplayLog {
         } else if (unlogged != null) {
             logChanges(gateway);
         }
+        String refusal = "";
         for (int next = applied.getOrDefault(gateway, 0); next < statements.size(); next++) {
             try {
                 gateway.execute(statements.get(next), Map.of());
-                applied.put(gateway, next + 1);
             } catch (CodedException failed) {
-                throw failed.code().exitCode() == ErrorCode.BAD_SQL.exitCode() ? unrestorable(failed.reason()) : failed;
+                if (failed.code().exitCode() != ErrorCode.BAD_SQL.exitCode()) {
+                    throw failed;
+                }
+                // A later statement may have undone this one. Only the state at the end counts.
+                refusal = " " + failed.reason();
             }
+            applied.put(gateway, next + 1);
         }
         if (state == null) {
             var replayed = stateAt(gateway);
@@ -72,7 +77,7 @@ final class SessionReplayLog {
                 StateRow found = replayed.get(name);
                 boolean isLeftBehind = found == null && item != null && item.isShared();
                 if (!isLeftBehind && !Objects.equals(item, found)) {
-                    throw unrestorable("The " + name + " would no longer be the same.");
+                    throw unrestorable("The " + name + " would no longer be the same." + refusal);
                 }
             });
             state = replayed;
