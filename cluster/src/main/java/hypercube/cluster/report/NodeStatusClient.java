@@ -4,6 +4,8 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,10 +84,21 @@ public final class NodeStatusClient {
 
     /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
     public List<String> acceptLoss() {
-        return ask(spec.with(DaemonRole.JOURNAL), "POST", "accept-loss", String[].class).values().stream()
-                .flatMap(Arrays::stream)
-                .distinct()
+        List<Machine> coordinators = spec.with(DaemonRole.JOURNAL);
+        Map<Machine, String[]> answers = ask(coordinators, "POST", "accept-loss", String[].class);
+        List<String> givenUp =
+                answers.values().stream().flatMap(Arrays::stream).distinct().toList();
+        List<String> unheard = coordinators.stream()
+                .filter(machine -> !answers.containsKey(machine) && !givenUp.contains(machine.name()))
+                .map(Machine::name)
                 .toList();
+        if (!givenUp.isEmpty() && !unheard.isEmpty()) {
+            throw new CodedException(
+                    ErrorCode.CLUSTER_NOT_READY,
+                    "%s did not answer, and may still wait for %s. The others have accepted the loss. Run the command again."
+                            .formatted(String.join(", ", unheard), String.join(", ", givenUp)));
+        }
+        return givenUp;
     }
 
     /** The finished segments on a coordinator's disk. */
