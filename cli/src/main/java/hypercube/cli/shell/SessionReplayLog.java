@@ -58,7 +58,7 @@ final class SessionReplayLog {
         } else if (unlogged != null) {
             logChanges(gateway);
         }
-        String refusal = "";
+        var refusals = new StringBuilder();
         for (int next = applied.getOrDefault(gateway, 0); next < statements.size(); next++) {
             try {
                 gateway.execute(statements.get(next), Map.of());
@@ -67,7 +67,7 @@ final class SessionReplayLog {
                     throw failed;
                 }
                 // A later statement may have undone this one. Only the state at the end counts.
-                refusal = " " + failed.reason();
+                refusals.append(' ').append(failed.reason());
             }
             applied.put(gateway, next + 1);
         }
@@ -77,7 +77,7 @@ final class SessionReplayLog {
                 StateRow found = replayed.get(name);
                 boolean isLeftBehind = found == null && item != null && item.isShared();
                 if (!isLeftBehind && !Objects.equals(item, found)) {
-                    throw unrestorable("The " + name + " would no longer be the same." + refusal);
+                    throw unrestorable("The " + name + " would no longer be the same." + refusals);
                 }
             });
             state = replayed;
