@@ -8,6 +8,6 @@
 
 **Fix.** `CompareTextExactly` adds a comparison between decimals, which settles the doubles' ties. No type changes, and a join keeps its key. It costs a second cast of each text.
 
-**Still open.** A set operation and `coalesce` give their result the type DOUBLE, and an `IN` subquery has its cast inside the subquery. No fix for those was tried.
+[A later fix](bug-common-type-drops-digits.md) replaced that rule, and covers set operations, `coalesce` and `IN` subqueries too.
 
 **Test.** `TextAndDecimalsTest`.

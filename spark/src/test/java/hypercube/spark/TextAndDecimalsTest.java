@@ -1,14 +1,25 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.testing.KnownIssue;
+import java.math.BigDecimal;
+import java.util.List;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.classic.ExpressionUtils;
+import org.apache.spark.sql.hypercube.PlanInternals;
+import org.apache.spark.sql.types.DecimalType;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import scala.Option;
 
 /** The first three accounts are one double. */
 @Tag("slow")
@@ -21,6 +32,9 @@ class TextAndDecimalsTest {
         mended.sql("""
                 SELECT id, CAST(12345678901234567890 + nullif(id, 3) AS DECIMAL(20)) AS acct, string(acct) AS text
                 FROM range(4)""").createOrReplaceTempView("t");
+        mended.sql("""
+                SELECT id, CAST(nullif(id, 3) AS DECIMAL(38)) AS d, array(0.0, 1.4, 1.5, NULL)[id] AS f
+                FROM range(4)""").createOrReplaceTempView("wide");
     }
 
     @ParameterizedTest
@@ -38,6 +52,11 @@ class TextAndDecimalsTest {
             acct NOT IN ('12345678901234567891', '1e30');                  [[0], [2]]
             text = 12345678901234567892;                                   [[2]]
             EXISTS (SELECT 1 FROM t u WHERE u.text = t.acct AND u.id = 1); [[1]]
+            acct NOT IN (SELECT text FROM t WHERE id = 1);                 [[0], [2]]
+            (text, 1) IN (SELECT acct, id FROM t);                         [[1]]
+            (acct IN (SELECT text FROM t WHERE id > 1)) IS NULL;           [[0], [1], [3]]
+            acct = coalesce(nullif(acct, acct), '12345678901234567891');   [[1]]
+            double(acct) = '12345678901234567891';                         [[0], [1], [2]]
             CAST(acct AS DOUBLE) = '12345678901234567891';                 [[0], [1], [2]]
             """)
     void everyDigitCounts(String condition, String ids) {
@@ -50,9 +69,145 @@ class TextAndDecimalsTest {
     }
 
     @Test
-    @KnownIssue(name = "text-subquery-meets-decimal-as-double", failsWith = "neighbours")
     void andInASubquerysList() {
         assertEquals("[[1]]", rows("SELECT id FROM t WHERE acct IN (SELECT text FROM t WHERE id = 1)"), "neighbours");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            d >= 1.4;                                                    [[2]]
+            d BETWEEN 0.4 AND 1.5;                                       [[1]]
+            1.4 BETWEEN d - 1 AND d;                                     [[2]]
+            d <> 1.4;                                                    [[0], [1], [2]]
+            d IN (1.4, 2.0);                                             [[2]]
+            (d IN (1.4, 2, NULL)) IS NULL;                               [[0], [1], [3]]
+            (d + 0, 1) IN ((1.4, 1), (2, 1));                            [[2]]
+            d <=> f;                                                     [[0], [3]]
+            CASE d WHEN 1.4 THEN true WHEN 2.0 THEN true END;            [[2]]
+            nullif(d, f) IS NULL;                                        [[0], [3]]
+            d < d * 1.1;                                                 [[1], [2]]
+            d = f / 1;                                                   [[0]]
+            d / 3 >= 0.0000001;                                          [[1], [2]]
+            d = nvl(f, d);                                               [[0]]
+            d < greatest(d, f);                                          [[1]]
+            d = if(rand() < 2, f, 0);                                    [[0]]
+            d IN (SELECT f FROM wide);                                   [[0]]
+            f NOT IN (SELECT d FROM wide u WHERE u.id = wide.id);        [[1], [2]]
+            d = (SELECT max(f) FROM wide u WHERE u.id = wide.id);        [[0]]
+            0 = (SELECT count(*) FROM wide u WHERE u.f = wide.d);        [[1], [2], [3]]
+            coalesce(f, d) IN (SELECT d + 0 FROM wide);                  [[0]]
+            d IN (SELECT CAST(f AS DECIMAL(38)) FROM wide);              [[0], [1], [2]]
+            d = CAST(f AS DECIMAL(38));                                  [[0], [1], [2]]
+            """)
+    void aFractionIsNotRoundedToAWideDecimal(String condition, String ids) {
+        assertEquals(ids, rows("SELECT id FROM wide WHERE " + condition), condition);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            DECIMAL(38);     DECIMAL(38, 37); true
+            DECIMAL(38, 2);  DECIMAL(9, 4);   true
+            BIGINT;          DECIMAL(38, 30); false
+            DECIMAL(38);     STRING;          true
+            DECIMAL(9);      STRING;          false
+            """)
+    void comparisonsAndJoinsAgreeWithJava(String left, String right, boolean ansi) {
+        var session = LocalSpark.session();
+        session.conf().set("spark.sql.ansi.enabled", ansi);
+        session.sql("""
+                SELECT try_cast(sign || size AS %s) AS a, try_cast(sign || size AS %s) AS b
+                FROM explode(array('', '-')) s(sign), explode(array('0', '1e-30', '0.005', '1', '1.4', '1.50', '10',
+                  '9.' || repeat('9', 37), repeat('9', 38), repeat('9', 37) || '8.6')) n(size)""".formatted(left, right))
+                .where("a IS NOT NULL OR b IS NOT NULL")
+                .createOrReplaceTempView("n");
+        String pairs = " FROM n x, n y WHERE x.a IS NOT NULL AND y.b IS NOT NULL";
+        long equal = 0;
+        for (Row row : session.sql(
+                        "SELECT x.a, y.b, array(x.a < y.b, x.a <= y.b, x.a = y.b, y.b < x.a, y.b <= x.a)" + pairs)
+                .collectAsList()) {
+            int order = new BigDecimal("" + row.get(0)).compareTo(new BigDecimal("" + row.get(1)));
+            assertEquals(List.of(order < 0, order <= 0, order == 0, order > 0, order >= 0), row.getList(2), "" + row);
+            equal += order == 0 ? 1 : 0;
+        }
+        assertEquals(equal, session.sql("SELECT 1" + pairs + " AND x.a = y.b").count());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT d FROM wide UNION ALL SELECT f FROM wide
+            SELECT d FROM wide INTERSECT SELECT f FROM wide
+            SELECT d FROM wide EXCEPT SELECT f FROM wide
+            SELECT coalesce(d, 1.4) FROM wide
+            SELECT CASE WHEN id = 1 THEN f ELSE d END FROM wide
+            SELECT greatest(d, f, f) FROM wide
+            SELECT array(d, f) FROM wide
+            SELECT array_contains(array(d), f) FROM wide
+            SELECT if(id = 1, array(struct(f AS x)), array(struct(d AS x))) FROM wide
+            SELECT array(d) IN (array(f)) FROM wide
+            SELECT id FROM wide WHERE array(d) IN (SELECT array(f) FROM wide)
+            SELECT v FROM wide UNPIVOT (v FOR k IN (d, f))
+            VALUES 1.4, 12345678901234567890123456789012345678
+            SELECT acct FROM t UNION SELECT text FROM t
+            SELECT coalesce(text, acct) FROM t
+            """)
+    void aValueThatTheCommonTypeWouldChangeIsRefused(String sql) {
+        var refusal = assertThrows(Exception.class, () -> rows(sql), sql);
+        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT d FROM wide UNION SELECT f * 10 FROM wide;              [[null], [0], [1], [2], [14], [15]]
+            SELECT coalesce(d, 1.4) FROM wide WHERE id < 3;                [[0], [1], [2]]
+            SELECT greatest(d, f - 1) FROM wide;                           [[null], [0], [1], [2]]
+            SELECT least(d, (SELECT max(f) + 1 FROM wide u WHERE u.id = wide.id)) FROM wide; [[null], [0], [1], [2]]
+            SELECT coalesce(d, f) > 0.6 FROM wide GROUP BY coalesce(d, f); [[null], [false], [true], [true]]
+            SELECT coalesce(d, '0.1') FROM wide;                           [[0.0], [0.1], [1.0], [2.0]]
+            SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.466667]]
+            """)
+    void otherValuesPass(String sql, String expected) {
+        assertEquals(expected, rows(sql), sql);
+    }
+
+    @Test
+    void whatMeetsARoundedProductIsRoundedAlike() {
+        assertEquals("[[3]]", rows("""
+                WITH tiny AS (SELECT CAST(id * 1e-18 AS DECIMAL(38, 18)) AS y, y * 2 AS twice FROM range(3))
+                SELECT count(*) FROM tiny a JOIN tiny b USING (y)
+                WHERE y * 2 >= y AND b.twice >= y AND a.twice BETWEEN y AND 1"""));
+    }
+
+    @Test
+    void anOptimisedPlanKeepsItsMeaningWhenItIsPlannedAgain() {
+        mended.sql("CREATE TEMPORARY FUNCTION whole(x DECIMAL(2, 1)) RETURNS DECIMAL(38) RETURN x");
+        var query = mended.sql("SELECT id FROM wide WHERE d = whole(f)").queryExecution();
+        var again = PlanInternals.resume(query.sparkSession(), query.optimizedPlan());
+        assertEquals(3, again.executedPlan().executeCollect().length);
+    }
+
+    @Test
+    void aCastAsConnectMakesItStillRounds() {
+        var cast = new Cast(UnresolvedAttribute.quoted("f"), new DecimalType(38, 0), Option.empty());
+        var wide = mended.table("wide");
+        assertEquals(
+                3,
+                wide.where(ExpressionUtils.column(cast).equalTo(wide.col("d"))).count());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT map(d, 1)[1.4] FROM wide WHERE id = 1
+            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.4))
+            SELECT max(id) FROM wide WHERE id = '1.4'
+            """)
+    @KnownIssue(name = "fraction-takes-keys-type", failsWith = "matched")
+    void aFractionMatchesNoWholeKey(String sql) {
+        mended.conf().set("spark.sql.ansi.enabled", false);
+        try {
+            assertEquals("[[null]]", rows(sql), "matched");
+        } finally {
+            mended.conf().unset("spark.sql.ansi.enabled");
+        }
     }
 
     private static String rows(String sql) {

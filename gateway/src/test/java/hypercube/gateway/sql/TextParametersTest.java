@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -101,6 +102,8 @@ class TextParametersTest {
             NOT :big BETWEEN big + 1 AND 1e30
             CAST(id AS DECIMAL(38)) * :rate BETWEEN 0.9e-7 AND 1.1e-7
             CAST(id AS DECIMAL(38)) IN (:half, 1)
+            CAST(id AS DECIMAL(38)) IN (:half, :one)
+            CAST(id AS DECIMAL(38)) <= coalesce(:half, CAST(id AS DECIMAL(38)))
             id < :half
             id * :half = 1.5
             id IN (:one)
@@ -200,19 +203,16 @@ class TextParametersTest {
     }
 
     @Test
-    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "d >= 0.1")
     void norIsALiteralFraction() {
         aFractionIsNotRoundedToAWideColumn("d >= 0.1", "0");
     }
 
     @Test
-    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
     void aSubquerysFractionIsNotRounded() {
         assertEquals("", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) IN (SELECT 1.4)"), "rounded");
     }
 
     @Test
-    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
     void norIsAParameterThatAChoiceHasMadeADecimal() {
         assertEquals("1", column("SELECT id FROM t WHERE CAST(id AS DECIMAL(38)) <= coalesce(:half, 0)"), "rounded");
     }
@@ -224,10 +224,57 @@ class TextParametersTest {
     }
 
     @Test
-    @KnownIssue(name = "wide-decimal-rounds-fraction", failsWith = "rounded")
     void soItDoesWithoutAnsiMode() {
         session.conf().set("spark.sql.ansi.enabled", false);
         aWideDecimalsBoundKeepsItsFraction();
+    }
+
+    @Test
+    void anUpdateAndAMergeSpareWhatAFractionRoundsTo() {
+        session.sql("CREATE TABLE whole AS SELECT id, CAST(id AS DECIMAL(38)) AS d FROM t");
+        session.sql("CREATE TABLE parts AS FROM VALUES 1.4, 2.0 AS v(part)");
+        session.sql("UPDATE whole SET id = id + 10 WHERE d >= 1.4");
+        session.sql("MERGE INTO whole USING parts ON d = part WHEN MATCHED THEN UPDATE SET id = id + 100");
+        session.sql("UPDATE whole SET id = id + 1000 WHERE d IN (FROM parts)");
+        assertEquals("1 1112", column("SELECT id FROM whole ORDER BY id"));
+        assertEquals("1112", column("SELECT a.id FROM whole a, parts, whole b WHERE a.d = part AND part = b.d"));
+        session.sql("DELETE FROM whole WHERE d IN (FROM parts)");
+        session.sql("UPDATE whole SET d = 6.6 WHERE id = 1");
+        assertEquals("7", column("SELECT d FROM whole"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            2.0 * :half;  x * :half;   3.0 4.5
+            2.0 * :half;  x + 1;       3.0 4.0
+            :acct + 1;    x;           12345678901234567891 12345678901234567891
+            """)
+    void aRecursionMayStartFromItsResult(String first, String next, String expected) {
+        String query = """
+                WITH RECURSIVE s AS (SELECT %s AS x),
+                  r(n, x) AS (SELECT 1, x FROM s UNION ALL SELECT n + 1, %s FROM r WHERE n < 2)
+                SELECT x FROM r ORDER BY n""";
+        assertEquals(expected, column(query.formatted(first, next)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT stack(2, 2.0 * :half, 2.0 * :one);                             3.00 2.00
+            FROM stack(2, 2.0 * :half, 1, 1D, 2);                                 3.0 1.0
+            SELECT stack(3, x, NULL, x * :f) FROM (SELECT 2.0 * :half AS x);      3.000 null 0.300
+            """)
+    void itsResultsMayBeStacked(String sql, String expected) {
+        assertEquals(expected, column(sql));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            aggregate(array(1, 2), 2.0 * :half, (total, x) -> total + x)
+            array_append(array(2.0 * :half), 2.0 / :half)
+            """)
+    @KnownIssue(name = "parameter-result-is-not-widened", failsWith = "DATATYPE_MISMATCH")
+    void itsResultMayMeetAnotherTypeInAFunction(String call) {
+        assertDoesNotThrow(() -> column("SELECT " + call));
     }
 
     private String column(String sql) {

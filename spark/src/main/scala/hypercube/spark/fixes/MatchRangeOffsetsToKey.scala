@@ -54,8 +54,3 @@ private object MatchRangeOffsetsToKey extends Rule[LogicalPlan] {
 
   private def asDouble(value: Expression): Expression = Cast(value, DoubleType, Some(conf.sessionLocalTimeZone))
 }
-
-/** Matches the cast that Spark, and not the user, has put around a value, such as a RANGE offset. */
-private object ImplicitCast {
-  def unapply(cast: Cast): Option[Cast] = Option.when(cast.getTagValue(Cast.USER_SPECIFIED_CAST).isEmpty)(cast)
-}

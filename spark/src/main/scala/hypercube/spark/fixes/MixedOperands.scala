@@ -8,6 +8,7 @@ import scala.util.Try
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.types._
 
@@ -21,6 +22,7 @@ private final class MixedOperands(use: MixedOperands.Use, groups: Seq[Seq[Expres
   def convertedIn(parent: Expression): Expression = {
     val numbers = new IdentityHashMap[Expression, Expression]
     groups.flatMap(conversions).foreach { case (text, number) => numbers.put(text, number) }
+    numbers.values.forEach(_.setTagValue(Converted, ()))
     parent.transformUp { case text if numbers.containsKey(text) => numbers.get(text) }
   }
 
@@ -42,7 +44,7 @@ private final class MixedOperands(use: MixedOperands.Use, groups: Seq[Seq[Expres
 
   /** Beside a wide decimal, Spark would round away more of a fraction than it does of a text. */
   private def keepsItsFraction(number: Expression, types: Seq[DataType]): Boolean = number match {
-    case Literal(value: Decimal, _) =>
+    case Literal(value: Decimal, _) if use != Comparison =>
       val places = value.toJavaBigDecimal.stripTrailingZeros.scale
       val wholeDigits = types.collect { case other: DecimalType => other.precision - other.scale }
       use == Arithmetic && places <= DecimalType.MINIMUM_ADJUSTED_SCALE ||
@@ -81,6 +83,10 @@ private final class MixedOperands(use: MixedOperands.Use, groups: Seq[Seq[Expres
 }
 
 private object MixedOperands {
+
+  /** Marks a number that was a text. */
+  val Converted: TreeNodeTag[Unit] = TreeNodeTag("hypercube.convertedText")
+
   sealed trait Use
   private case object Comparison extends Use
   private case object Choice extends Use
@@ -125,19 +131,19 @@ private object MixedOperands {
     case _ => Seq(value)
   }
 
-  private def elementType(dataType: DataType): DataType = dataType match {
+  def elementType(dataType: DataType): DataType = dataType match {
     case ArrayType(element, _) => elementType(element)
     case _ => dataType
   }
 
   /** None also for one that fails, since it may stand in a branch that is never taken. */
-  private def constant(value: Expression): Option[Literal] = {
+  def constant(value: Expression): Option[Literal] = {
     val plain = evaluable(value)
     if (plain.foldable && !plain.containsPattern(CURRENT_LIKE)) Try(Literal(plain.eval(), plain.dataType)).toOption
     else None
   }
 
-  private def evaluable(value: Expression): Expression = value match {
+  def evaluable(value: Expression): Expression = value match {
     case NullIf(left, right, _) => evaluable(If(EqualTo(left, right), Literal(null, left.dataType), left))
     case function: RuntimeReplaceable => evaluable(function.replacement)
     case _ => value.mapChildren(evaluable)

@@ -22,6 +22,7 @@ object TextParameters {
   def install(extensions: SparkSessionExtensions): Unit = {
     extensions.injectHintResolutionRule(_ => Defer)
     extensions.injectResolutionRule(_ => Convert)
+    extensions.injectResolutionRule(_ => WidenParameterResults)
   }
 
   /**

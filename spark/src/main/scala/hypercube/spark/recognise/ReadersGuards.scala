@@ -4,7 +4,7 @@ import scala.collection.mutable
 
 import hypercube.spark.codegen.{ExactSubstring, WordTypes}
 import hypercube.spark.driver.HypercubeSettings
-import hypercube.spark.fixes.PlainListAgg
+import hypercube.spark.fixes.{NumberKey, PlainListAgg}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
@@ -175,7 +175,7 @@ private[spark] object ReadersGuards {
     case _: With | _: CommonExpressionDef | _: CommonExpressionRef | _: SortOrder | _: AggregateExpression => true
     case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: WindowFunction => true
     case _: Count | _: Min | _: Max | _: First | _: Last | _: MaxMinBy | _: CentralMomentAgg => true
-    case _: Collect[_] | _: PlainListAgg => true
+    case _: Collect[_] | _: PlainListAgg | _: NumberKey => true
     case _: TimestampAddInterval | _: DateAdd | _: DateSub | _: DateDiff | _: TruncInstant | _: GetTimeField => true
     case _: Upper | _: Lower | _: Concat | _: Substring | _: ExactSubstring | _: UnaryMathExpression
         if operator.dataType != LongType =>
@@ -186,7 +186,7 @@ private[spark] object ReadersGuards {
     case Like(_, StringLiteral(pattern), escape) => !pattern.contains(escape)
     case share: Percentile => share.frequencyExpression == Literal(1L) && share.child.dataType.isInstanceOf[NumericType]
     case sum: Sum => hasRoom(sum.dataType) || sum.child.dataType == IntegerType
-    case _: Average | _: Add | _: Subtract | _: Multiply | _: UnaryMinus | _: Abs | _: Round =>
+    case _: Average | _: Add | _: Subtract | _: Multiply | _: UnaryMinus | _: Abs | _: RoundBase =>
       hasRoom(operator.dataType)
     case division: DivModLike =>
       division.right.foldable && (hasRoom(division.dataType) || division.isInstanceOf[Remainder])

@@ -53,6 +53,8 @@ private final case class Magnitudes(columns: Map[ExprId, Double], rows: Double) 
     case Divide(left, right, _) => of(left) / ofWord(1, right.dataType) + 1
     case sum: Sum => rows.min(MostRows) * of(sum.child)
     case Round(value, IntegerLiteral(scale), _) if scale >= 0 => of(value) + 1
+    case RoundFloor(value, IntegerLiteral(scale)) if scale >= 0 => of(value) + 1
+    case RoundCeil(value, IntegerLiteral(scale)) if scale >= 0 => of(value) + 1
     case Cast(value, _, _, _) if value.dataType.isInstanceOf[NumericType] => of(value) + 1
   }
 

@@ -1,0 +1,180 @@
+package hypercube.spark.fixes
+
+import java.math.RoundingMode
+import java.math.RoundingMode.{CEILING, FLOOR, UNNECESSARY}
+
+import scala.util.Try
+
+import hypercube.spark.limits.ValueSizes
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.Project
+import org.apache.spark.sql.types._
+
+/**
+ * Rewrites the comparisons whose operands Spark would round to a common type.
+ *
+ * @param groupingKeys must stay whole, for Spark to find them in an aggregate's results
+ */
+private final class ExactComparisons(approximations: Approximations, groupingKeys: Seq[Expression]) {
+  import ExactComparisons._
+
+  def mended(test: Expression): Expression = test match {
+    case _: LessThan | _: GreaterThanOrEqual => compared(test, FLOOR, CEILING)
+    case _: GreaterThan | _: LessThanOrEqual => compared(test, CEILING, FLOOR)
+    case list: In if list.value.dataType.isInstanceOf[StructType] => byFields(list)
+    case list: In if list.value.dataType.isInstanceOf[ArrayType] => list.withNewChildren(checked(list.children))
+    case _: BinaryComparison | _: In => compared(test, UNNECESSARY, UNNECESSARY)
+    case InSubquery(values, list) if list.plan.output.size == values.size =>
+      val (items, rows) = list.plan match {
+        case casts: Project if ImplicitCast.columnsOf(casts).forall(_.references.subsetOf(casts.inputSet)) =>
+          (ImplicitCast.columnsOf(casts), casts.child)
+        case other => (other.output, other)
+      }
+      val (left, right) = values.lazyZip(items).map(paired).unzip
+      if (left == values && right == items) test
+      else InSubquery(left, list.withNewPlan(Project(right.map(Alias(_, "item")()), rows)))
+    case _ => test
+  }
+
+  /** The modes say which way the first operand and the others can be rounded without changing the outcome. */
+  private def compared(test: Expression, first: RoundingMode, others: RoundingMode): Expression =
+    if (!areRounded(test.children)) test
+    else {
+      val operands = test.children.zip(Seq(first).padTo(test.children.size, others))
+      test.withNewChildren(inOwnType(operands).orElse(inCommonType(operands)).getOrElse(test.children.map(key)))
+    }
+
+  private def paired(value: Expression, item: Expression): (Expression, Expression) = {
+    val pair = Seq(value, item)
+    val exact = if (areRounded(pair)) pair.map(key) else checked(pair)
+    (exact.head, exact.last)
+  }
+
+  private def byFields(list: In): Expression = {
+    val rows = list.children.collect {
+      case row: CreateNamedStruct if !isGroupingKey(row) => row.valExprs
+      case ImplicitCast(cast @ Cast(row: CreateNamedStruct, StructType(fields), _, _)) if !isGroupingKey(row) =>
+        row.valExprs.zip(fields).map { case (value, field) => cast.copy(value, field.dataType) }
+    }
+    if (rows.size < list.children.size || !rows.transpose.exists(areRounded))
+      list.withNewChildren(checked(list.children))
+    else {
+      val columns = rows.transpose.map(column => if (areRounded(column)) column.map(key) else checked(column))
+      list.withNewChildren(columns.transpose.map { row =>
+        CreateNamedStruct(row.zipWithIndex.flatMap { case (value, at) => Seq(Literal(at.toString), value) })
+      })
+    }
+  }
+
+  private def areRounded(operands: Seq[Expression]): Boolean = isFractional(operands.head.dataType) && {
+    val common = operands.head.dataType
+    val values = operands.flatMap(outcomes)
+    def areConstants = values.filter(value => Unrounded.mayRound(value.dataType, common)).forall(_.foldable)
+    (Unrounded.mayRound(values.map(_.dataType), common) || common != DoubleType && operands.exists(roundsWithin)) &&
+    (common == DoubleType || areConstants || !approximations.excuse(values, common))
+  }
+
+  /** One decimal against constants, which take its type. Such a test can still skip files. */
+  private def inOwnType(operands: Seq[(Expression, RoundingMode)]): Option[Seq[Expression]] = {
+    val values = operands.map { case (operand, mode) => (uncast(operand), mode) }
+    values
+      .map(_._1)
+      .filter(value => constant(value).isEmpty || roundsWithin(value))
+      .map(value => (value, value.dataType)) match {
+      case Seq((column, own: DecimalType)) if !roundsWithin(column) =>
+        all(values.map { case (value, mode) =>
+          if (value eq column) Some(column) else constant(value).flatMap(fitted(_, own, mode))
+        })
+      case _ => None
+    }
+  }
+
+  /** An inequality between decimals, of which one fits the common type. The join can still take a bound from it. */
+  private def inCommonType(operands: Seq[(Expression, RoundingMode)]): Option[Seq[Expression]] =
+    if (operands.forall { case (operand, _) => Unrounded.mayRound(uncast(operand).dataType, operand.dataType) }) None
+    else
+      all(operands.map { case (operand, mode) =>
+        val value = uncast(operand)
+        PartialFunction.condOpt(value.dataType -> operand.dataType) {
+          case (own: NumericType, common: DecimalType) if mode != UNNECESSARY && !roundsWithin(value) =>
+            val places = Literal(common.scale)
+            if (!Unrounded.mayRound(own, common)) operand
+            else
+              operand.withNewChildren(Seq(if (mode == FLOOR) RoundFloor(value, places) else RoundCeil(value, places)))
+        }
+      })
+
+  private def key(operand: Expression): Expression = operand match {
+    // A text that is no plain number fails, or is NULL or infinite, as its cast says.
+    case Coerced(text) if text.dataType.isInstanceOf[StringType] => Coalesce(Seq(NumberKey(text), NumberKey(operand)))
+    case Coerced(value) if value.dataType == NullType => Literal(null, StringType)
+    case Coerced(value) => key(value)
+    case Choice(branches, rebuild) => rebuild(branches.map(key))
+    case _ => NumberKey(operand)
+  }
+
+  /** Numbers within arrays have no key. */
+  private def checked(operands: Seq[Expression]): Seq[Expression] = Unrounded.within(operands, approximations)
+
+  private def uncast(operand: Expression): Expression = Coerced.unapply(operand).fold(operand)(uncast)
+
+  /** The values that the operand may have, in their own types. */
+  private def outcomes(operand: Expression): Seq[Expression] = uncast(operand) match {
+    case Choice(branches, _) => branches.flatMap(outcomes)
+    case value => Seq(value)
+  }
+
+  private def roundsWithin(operand: Expression): Boolean = uncast(operand) match {
+    case choice @ Choice(branches, _) =>
+      branches.exists(branch => Unrounded.mayRound(uncast(branch).dataType, choice.dataType) || roundsWithin(branch))
+    case _ => false
+  }
+
+  private def isGroupingKey(value: Expression): Boolean = groupingKeys.exists(_.semanticEquals(value))
+
+  private object Coerced {
+    def unapply(operand: Expression): Option[Expression] = PartialFunction.condOpt(operand) {
+      case ImplicitCast(cast) if isFractional(cast.dataType) && !isGroupingKey(cast) && mayBeNumber(cast.child) =>
+        cast.child
+    }
+  }
+
+  private object Choice {
+    def unapply(value: Expression): Option[(Seq[Expression], Seq[Expression] => Expression)] =
+      Some(value).filter(_ => isFractional(value.dataType) && !isGroupingKey(value)).collect {
+        case _: Coalesce | _: Greatest | _: Least => (value.children, value.withNewChildren(_))
+        case _: Nvl | _: Nvl2 => (value.children, _.head)
+        case If(condition, yes, no) => (Seq(yes, no), results => If(condition, results.head, results.last))
+        case CaseWhen(cases, otherwise) =>
+          (cases.map(_._2) ++ otherwise, results => CaseWhen(cases.map(_._1).zip(results), results.lift(cases.size)))
+      }
+  }
+}
+
+private object ExactComparisons {
+
+  /** Rounding a constant such as '1e-999999999' would take minutes. */
+  private val GreatestScale: Int = 1000
+
+  private def isFractional(dataType: DataType): Boolean = dataType.isInstanceOf[DecimalType] || dataType == DoubleType
+
+  private def mayBeNumber(value: Expression): Boolean = PartialFunction.cond(value.dataType) {
+    case _: NumericType | _: StringType | NullType => true
+  }
+
+  /** A computed text or array is not evaluated, since it may be of any size. */
+  private def constant(value: Expression): Option[Literal] = Some(MixedOperands.evaluable(value))
+    .filter(_.foldable)
+    .filterNot(_.exists(part => part.children.nonEmpty && ValueSizes.varies(part.dataType)))
+    .flatMap(plain => MixedOperands.constant(plain.transformUp(MendScalarFunctions.withRightValue)))
+
+  private def fitted(constant: Literal, to: DecimalType, mode: RoundingMode): Option[Literal] =
+    if (constant.value == null) Some(Literal(null, to))
+    else
+      NumberKey.numberIn(constant.value).filter(_.scale.toLong.abs <= GreatestScale).flatMap { number =>
+        Try(Literal(Decimal(number.setScale(to.scale, mode), to.precision, to.scale), to)).toOption
+      }
+
+  private def all(operands: Seq[Option[Expression]]): Option[Seq[Expression]] =
+    Option.when(operands.forall(_.isDefined))(operands.flatten)
+}

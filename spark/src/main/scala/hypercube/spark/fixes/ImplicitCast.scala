@@ -1,0 +1,60 @@
+package hypercube.spark.fixes
+
+import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction
+import org.apache.spark.sql.catalyst.expressions.{Alias, Cast, Expression}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
+
+/** Matches the cast that Spark, and not the user, has put around a value, such as a RANGE offset. */
+private object ImplicitCast {
+  private val Written: TreeNodeTag[Unit] = TreeNodeTag("hypercube.writtenCast")
+  private val Wrapper: Int = Int.MinValue
+
+  def unapply(cast: Cast): Option[Cast] =
+    Option
+      .when(Seq(Cast.USER_SPECIFIED_CAST, Cast.BY_TABLE_INSERTION, Written).forall(cast.getTagValue(_).isEmpty))(cast)
+
+  /**
+   * The plan with these casts taken as written from now on. Parts of it pass the rules again once they are optimised, when a cast
+   * may have moved. Spark discards a copy that equals its original, so each is wrapped while it is put in.
+   */
+  def settled(plan: LogicalPlan)(isChosen: Cast => Boolean): LogicalPlan = {
+    def everywhere(within: LogicalPlan)(rule: PartialFunction[Expression, Expression]): LogicalPlan =
+      within.transformUpWithSubqueriesAndPruning(_.containsPattern(CAST)) { case node =>
+        node.transformExpressionsUpWithPruning(_.containsPattern(CAST))(rule)
+      }
+    val wrapped = everywhere(plan) {
+      case ImplicitCast(cast) if cast.resolved && isChosen(cast) =>
+        val copy = cast.copy()
+        copy.setTagValue(Written, ())
+        Opaque(copy, Wrapper)
+    }
+    if (wrapped eq plan) plan else everywhere(wrapped) { case Opaque(cast: Cast, Wrapper) => cast }
+  }
+
+  /** A plan's columns, each as the implicit cast that makes it, if one does. */
+  def columnsOf(plan: LogicalPlan): Seq[Expression] = plan match {
+    case Project(columns, _) =>
+      columns.map {
+        case Alias(ImplicitCast(cast), _) => cast
+        case column => column.toAttribute
+      }
+    case _ => plan.output
+  }
+
+  /** Spark marks neither the casts of a Connect client nor `double(x)`. A cast has no time zone until it is analysed. */
+  object MarkOthers extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = plan.resolveExpressions {
+      case cast if isWritten(cast) =>
+        cast.setTagValue(Written, ())
+        cast
+    }
+
+    private def isWritten(value: Expression): Boolean = PartialFunction.cond(value) {
+      case cast: Cast => cast.timeZoneId.isEmpty
+      case call: UnresolvedFunction => Seq("decimal", "double").exists(call.nameParts.last.equalsIgnoreCase)
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package hypercube.spark.fixes
+
+import java.util.IdentityHashMap
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.sql.catalyst.analysis.TypeCoercion
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
+
+/**
+ * Spark's common type for two decimals drops places where it would pass 38 digits, and that for a decimal and a text is DOUBLE.
+ * This rule makes comparisons exact. Where the common type is that of a result, a value that it cannot hold fails the query.
+ */
+private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (!SparkFixesExtension.appliesTo(plan)) plan
+    else {
+      val approximations = new Approximations(plan)
+      val exact = plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CAST)) {
+        case node if node.resolved =>
+          val keys = Some(node).collect { case groups: Aggregate => groups.groupingExpressions }.getOrElse(Nil)
+          withCheckedColumns(node, approximations).mapExpressions(mended(_, approximations, keys))
+      }
+      ImplicitCast.settled(exact)(cast => Unrounded.canCheck(cast.child.dataType, cast.dataType))
+    }
+
+  /** For a cell of a VALUES list, which Spark computes before this rule runs. */
+  def inConstant(cell: Expression): Expression = mended(cell, new Approximations(OneRowRelation()), Nil)
+
+  /** For a column of a VALUES list, which Spark has yet to cast. */
+  def checkColumn(cells: Seq[Expression]): Unit = {
+    val types = cells.map(_.dataType)
+    TypeCoercion
+      .findWiderTypeWithoutStringPromotion(types)
+      .filter(common =>
+        Unrounded.mayRound(types, common) && !new Approximations(OneRowRelation()).excuse(cells, common))
+      .foreach(common => cells.flatMap(MixedOperands.constant).foreach(Unrounded(_, common).eval()))
+  }
+
+  private def mended(value: Expression, approximations: Approximations, keys: Seq[Expression]): Expression =
+    value.transformDownWithPruning(_.containsPattern(CAST)) {
+      case test @ (_: BinaryComparison | _: In | _: InSubquery) =>
+        new ExactComparisons(approximations, keys).mended(test)
+      case parent =>
+        val checks = checksOf(merged(parent), approximations)
+        if (checks.isEmpty) parent
+        else
+          parent.mapChildren {
+            case cast: Cast if checks.contains(cast) && !keys.exists(_.semanticEquals(cast)) =>
+              isPassedOver(cast, parent).fold(checks(cast))(If(_, Opaque(cast), checks(cast)))
+            case other => other
+          }
+    }
+
+  /** The groups of arguments that have a common type. */
+  private def merged(parent: Expression): Seq[Seq[Expression]] = parent match {
+    case If(_, yes, no) => Seq(Seq(yes, no))
+    case CaseWhen(cases, otherwise) => Seq(cases.map(_._2) ++ otherwise)
+    case map: CreateMap => Seq(map.keys, map.values)
+    case _: ComplexTypeMergingExpression | _: CreateArray | _: ArrayContains => Seq(parent.children)
+    case _ => Nil
+  }
+
+  private def withCheckedColumns(node: LogicalPlan, approximations: Approximations): LogicalPlan = node match {
+    case _: Union | _: SetOperation =>
+      val checks = checksOf(node.children.map(ImplicitCast.columnsOf).transpose, approximations)
+      node.mapChildren(_.transformExpressionsDown(checks))
+    case unpivot: Expand =>
+      val rows = unpivot.projections.map(_.map {
+        case Alias(value, _) => value
+        case value => value
+      })
+      node.transformExpressionsDown(checksOf(rows.transpose, approximations))
+    case _ => node
+  }
+
+  /** The casts that may round, each with its checked form. A user's cast may equal one, so they go by identity. */
+  private def checksOf(
+      groups: Seq[Seq[Expression]],
+      approximations: Approximations): collection.Map[Expression, Expression] = {
+    val changes = groups.flatMap(group => group.zip(Unrounded.within(group, approximations)))
+    new IdentityHashMap[Expression, Expression].asScala ++= changes.filter { case (cast, checked) => cast ne checked }
+  }
+
+  /** An argument that `greatest` or `least` does not choose may be rounded. */
+  private def isPassedOver(cast: Cast, parent: Expression): Option[Expression] = {
+    def rivals = parent.children.filterNot(_ eq cast)
+    PartialFunction.condOpt(parent) {
+      case _: Greatest if parent.deterministic => rivals.map[Expression](LessThan(cast, _)).reduce(Or)
+      case _: Least if parent.deterministic => rivals.map[Expression](GreaterThan(cast, _)).reduce(Or)
+    }
+  }
+}

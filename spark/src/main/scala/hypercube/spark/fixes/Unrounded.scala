@@ -1,0 +1,109 @@
+package hypercube.spark.fixes
+
+import java.math.{BigDecimal, MathContext}
+
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.spark.fixes.MixedOperands.elementType
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, TaggingExpression}
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, CodeGenerator, ExprCode}
+import org.apache.spark.sql.catalyst.util.{ArrayData, MapData}
+import org.apache.spark.sql.types._
+
+/** Has its child's value, and fails if a cast to the `common` type would round a number in that. */
+private final case class Unrounded(child: Expression, common: DataType) extends TaggingExpression {
+  def compute(value: Any): Any = {
+    check(value, dataType, common)
+    value
+  }
+
+  override def nullIntolerant: Boolean = true
+  override def sql: String = child.sql
+  override def eval(input: InternalRow): Any = compute(child.eval(input))
+
+  override def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = {
+    val self = context.addReferenceObj("unrounded", this)
+    defineCodeGen(context, result, value => s"(${CodeGenerator.javaType(dataType)}) $self.compute($value)")
+  }
+
+  override protected def withNewChildInternal(other: Expression): Expression = copy(child = other)
+
+  private def check(value: Any, from: DataType, to: DataType): Unit = (value, from, to) match {
+    case (null, _, _) =>
+    case (array: ArrayData, ArrayType(own, _), ArrayType(other, _)) =>
+      array.foreach(own, (_, element) => check(element, own, other))
+    case (map: MapData, own: MapType, other: MapType) =>
+      check(map.keyArray(), ArrayType(own.keyType), ArrayType(other.keyType))
+      check(map.valueArray(), ArrayType(own.valueType), ArrayType(other.valueType))
+    case (row: InternalRow, StructType(own), StructType(other)) =>
+      own.indices.foreach(at => check(row.get(at, own(at).dataType), own(at).dataType, other(at).dataType))
+    case _ if Unrounded.mayRound(from, to) =>
+      NumberKey.numberIn(value).filterNot(Unrounded.holds(to, _)).foreach { number =>
+        throw new CodedException(
+          ErrorCode.BAD_SQL,
+          s"$number would be rounded to ${to.sql}, the common type of a ${from.sql} and the values that it is " +
+            "combined with. Cast them all to a type that holds them, or round this one."
+        )
+      }
+    case _ =>
+  }
+}
+
+private object Unrounded {
+  private val DigitsOfADouble: MathContext = new MathContext(15)
+
+  def mayRound(from: DataType, to: DataType): Boolean = (from, to) match {
+    case (own: DecimalType, other: DecimalType) =>
+      other.precision == DecimalType.MAX_PRECISION && other.scale < own.scale
+    case (own: DecimalType, DoubleType) => own.precision > DigitsOfADouble.getPrecision
+    case (_: StringType, _: DecimalType | DoubleType) => true
+    case _ => false
+  }
+
+  /** Values that Spark has given a common type, or arrays of it, with a check below each cast that may round. */
+  def within(group: Seq[Expression], approximations: Approximations): Seq[Expression] = {
+    val values = group.map {
+      case ImplicitCast(cast) => cast.child
+      case other => other
+    }
+    lazy val types = values.map(value => elementType(value.dataType)).distinct
+    lazy val common = elementType(group.head.dataType)
+    lazy val needsChecks = mayRound(types, common) && !approximations.excuse(values, common)
+    group.map {
+      case done @ Cast(_: Unrounded, _, _, _) => done
+      case ImplicitCast(cast) if canCheck(cast.child.dataType, cast.dataType) && needsChecks =>
+        cast.withNewChildren(Seq(Unrounded(cast.child, cast.dataType)))
+      case other => other
+    }
+  }
+
+  /** A text that is cast to a decimal outside a comparison is being assigned to a column, which may round it. */
+  def canCheck(from: DataType, to: DataType): Boolean = from match {
+    case _: ArrayType | _: MapType | _: StructType => from != to
+    case _: StringType => to == DoubleType
+    case _ => mayRound(from, to)
+  }
+
+  /** Whether values of these types may be rounded to their common type, although none of them is floating. */
+  def mayRound(types: Seq[DataType], common: DataType): Boolean = common match {
+    case ArrayType(element, _) => mayRound(types.collect { case array: ArrayType => array.elementType }, element)
+    case MapType(key, value, _) =>
+      val maps = types.collect { case map: MapType => map }
+      mayRound(maps.map(_.keyType), key) || mayRound(maps.map(_.valueType), value)
+    case StructType(fields) =>
+      val rows = types.collect { case row: StructType => row }
+      fields.indices.exists(at => mayRound(rows.map(_(at).dataType), fields(at).dataType))
+    case DoubleType =>
+      val (texts, numbers) = types.partition(_.isInstanceOf[StringType])
+      texts.nonEmpty && numbers.exists(mayRound(_, common)) && !numbers.exists(Set[DataType](FloatType, DoubleType))
+    case _ => types.exists(mayRound(_, common))
+  }
+
+  private def holds(common: DataType, number: BigDecimal): Boolean = common match {
+    case decimal: DecimalType => number.stripTrailingZeros.scale <= decimal.scale
+    case _ =>
+      NumberKey.numberIn(number.doubleValue).exists { printed =>
+        printed.compareTo(number) == 0 || printed.round(DigitsOfADouble).compareTo(number) == 0
+      }
+  }
+}
