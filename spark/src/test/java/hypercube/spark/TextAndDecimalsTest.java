@@ -162,6 +162,8 @@ class TextAndDecimalsTest {
             SELECT greatest(d, f - 1) FROM wide;                           [[null], [0], [1], [2]]
             SELECT least(d, (SELECT max(f) + 1 FROM wide u WHERE u.id = wide.id)) FROM wide; [[null], [0], [1], [2]]
             SELECT coalesce(d, f) > 0.6 FROM wide GROUP BY coalesce(d, f); [[null], [false], [true], [true]]
+            SELECT if(id = 1, f * 0.99, d::DECIMAL(38, 2)) FROM wide;      [[null], [0.00], [1.39], [2.00]]
+            SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.97], [2.00]]
             SELECT coalesce(d, '0.1') FROM wide;                           [[0.0], [0.1], [1.0], [2.0]]
             SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.466667]]
             """)

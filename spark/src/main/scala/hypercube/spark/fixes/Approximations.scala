@@ -11,6 +11,10 @@ import org.apache.spark.sql.types.{DataType, DecimalType}
  */
 private final class Approximations(plan: LogicalPlan) {
   private val rounded: DerivedValues = new DerivedValues(plan, rounds)
+  private val computed: DerivedValues = new DerivedValues(plan, value => value.isInstanceOf[Multiply] || rounds(value))
+
+  /** Whether the cast only gives a product, a quotient or an average the places of the amounts beside it. */
+  def fitsToAmounts(cast: Expression): Boolean = scale(cast) > 0 && computed.contains(cast)
 
   /** Whether these values may all be rounded to their common type. */
   def excuse(values: Seq[Expression], common: DataType): Boolean = common match {

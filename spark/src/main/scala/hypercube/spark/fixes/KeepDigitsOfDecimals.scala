@@ -45,7 +45,7 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
       case test @ (_: BinaryComparison | _: In | _: InSubquery) =>
         new ExactComparisons(approximations, keys).mended(test)
       case parent =>
-        val checks = checksOf(merged(parent), approximations)
+        val checks = checksOf(merged(parent), approximations, parent.isInstanceOf[ArrayContains])
         if (checks.isEmpty) parent
         else
           parent.mapChildren {
@@ -66,23 +66,27 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
 
   private def withCheckedColumns(node: LogicalPlan, approximations: Approximations): LogicalPlan = node match {
     case _: Union | _: SetOperation =>
-      val checks = checksOf(node.children.map(ImplicitCast.columnsOf).transpose, approximations)
+      val checks =
+        checksOf(node.children.map(ImplicitCast.columnsOf).transpose, approximations, !node.isInstanceOf[Union])
       node.mapChildren(_.transformExpressionsDown(checks))
     case unpivot: Expand =>
       val rows = unpivot.projections.map(_.map {
         case Alias(value, _) => value
         case value => value
       })
-      node.transformExpressionsDown(checksOf(rows.transpose, approximations))
+      node.transformExpressionsDown(checksOf(rows.transpose, approximations, areCompared = false))
     case _ => node
   }
 
   /** The casts that may round, each with its checked form. A user's cast may equal one, so they go by identity. */
   private def checksOf(
       groups: Seq[Seq[Expression]],
-      approximations: Approximations): collection.Map[Expression, Expression] = {
+      approximations: Approximations,
+      areCompared: Boolean): collection.Map[Expression, Expression] = {
     val changes = groups.flatMap(group => group.zip(Unrounded.within(group, approximations)))
-    new IdentityHashMap[Expression, Expression].asScala ++= changes.filter { case (cast, checked) => cast ne checked }
+    new IdentityHashMap[Expression, Expression].asScala ++= changes.filter { case (cast, checked) =>
+      (cast ne checked) && (areCompared || !approximations.fitsToAmounts(cast))
+    }
   }
 
   /** An argument that `greatest` or `least` does not choose may be rounded. */
