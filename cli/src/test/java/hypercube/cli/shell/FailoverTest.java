@@ -12,6 +12,7 @@ import hypercube.cli.client.GatewaySession;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.testing.KnownIssue;
