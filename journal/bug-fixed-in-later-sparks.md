@@ -56,9 +56,17 @@ the zeros apart. `timestamp_seconds(1e18)` saturates in both releases, and now f
 
 ## An error here, and an answer in 4.3.0
 
-None is mended, since none gives a wrong result: `corr` of a constant (58213); `UNPIVOT` of several columns of different types; `EXISTS` whose correlation
-folds to false; `raise_error` pushed below a join; `nullif`, `BETWEEN` or a window compared with text under a collation; `listagg(DISTINCT)` of sorted numbers
-(55501); `theta_intersection_agg` of NULLs (59975); `hll_union_agg` of an empty sketch; `approx_top_k_combine` of empty or widened sketches (58095, 58164).
+| Mended | Cause | Fix |
+|---|---|---|
+| `corr` of a constant (58213), also as a window function | Its formula divides by zero | `GuardedMoments` gives NULL |
+| `EXISTS` whose correlation folds to true or false | Spark counts on a join condition | `GiveExistsACondition` |
+| `nullif` and `BETWEEN` of a collated column and a literal | The reference to their first operand has no more weight than the literal | `CollatedOperand`. The operand may now be computed twice |
+| `listagg(DISTINCT)` of sorted numbers (55501) | The value is cast to text, and so differs from its sort key | `PlainListAgg`, for types whose text is equal just if the value is |
+
+`ValidQueriesTest` has their tests. No cost was measured.
+
+These still fail: a window function compared with text under a collation; `listagg(DISTINCT)` of sorted doubles or timestamps; `raise_error` pushed below a join; `theta_intersection_agg` of NULLs (59975);
+`hll_union_agg` of an empty sketch; `approx_top_k_combine` of empty or widened sketches (58095, 58164). So did an `UNPIVOT` of several columns of different types, though two later tries at one gave their answers.
 
 ## The same here and in 4.3.0
 

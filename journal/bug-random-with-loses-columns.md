@@ -12,4 +12,9 @@
 
 **Cost.** Such a definition may test an earlier form of its readers' filters as well as the last.
 
-**Still open.** An independent tester found that two readings of one such DataFrame over another fail with "key not found". No fix has been tried. `ValidQueriesTest.aDataFrameWithARandomWithOverAnotherIsReadTwice` is expected to fail.
+## One such DataFrame over another
+
+An independent tester found that two readings of that failed with "key not found". `ShareChoicesOverJoin` had moved the draw out of both copies into a `WITH` of its own, so they looked deterministic and kept
+their common id. Spark counted the new definition's readers in only one copy, and inlined it. The copies then drew again, and were pruned as one.
+
+`NumberCopiedWithsApart` now also numbers the copies that read such a definition. The test is `ValidQueriesTest.aDataFrameWithARandomWithOverAnotherIsReadTwice`. No cost was measured.

@@ -26,6 +26,9 @@ class ValidQueriesTest {
                     "SELECT id, id % 50 AS src, id * id % 47 AS dst, id * 37 % 1000 AS amount, id % 3 AS channel FROM range(300)",
             "watchlist", "SELECT id * 7 AS id FROM range(1, 9)");
 
+    private static final String NAMES =
+            "SELECT id, %s FROM (SELECT id, chr(65 + id) COLLATE UTF8_LCASE AS name FROM range(5))";
+
     private static SparkSession stock;
     private static List<SparkSession> sessions;
 
@@ -85,6 +88,7 @@ class ValidQueriesTest {
                 array_join(sort_array(collect_list((channel, id, dst)), false).dst, '')
             listagg(DISTINCT string(dst), '>') WITHIN GROUP (ORDER BY string(dst) DESC); \
                 array_join(sort_array(collect_set(string(dst)), false), '>')
+            listagg(DISTINCT dst, '>') WITHIN GROUP (ORDER BY dst DESC); array_join(sort_array(collect_set(dst), false), '>')
             sum(100 DIV dst) FILTER (WHERE dst <> 0); sum(100 DIV nullif(dst, 0))
             """)
     void anAggregateBesideTwoDistinctCounts(String value, String reworded) {
@@ -142,7 +146,6 @@ class ValidQueriesTest {
     }
 
     @Test
-    @KnownIssue(name = "nested-random-with-fails", failsWith = "key not found")
     void aDataFrameWithARandomWithOverAnotherIsReadTwice() {
         var session = sessions.get(0);
         session.sql("""
@@ -169,9 +172,38 @@ class ValidQueriesTest {
     }
 
     @Test
-    @KnownIssue(name = "errors-mended-in-later-spark", failsWith = "DIVIDE_BY_ZERO")
     void theCorrelationWithAConstantIsNull() {
-        assertSameRows("SELECT count(*), %s AS r FROM transfers", "corr(amount, 1)", "CAST(NULL AS DOUBLE)");
+        var none = "CAST(NULL AS DOUBLE)";
+        assertSameRows("SELECT count(*), %s AS r FROM transfers", "corr(amount, 1)", none);
+        assertSameRows("SELECT id, %s AS r FROM transfers", "corr(src, amount) OVER (PARTITION BY src)", none);
+        assertSameRows(
+                "SELECT a.src, %s AS r FROM transfers a JOIN transfers b ON b.src = a.dst GROUP BY a.src",
+                "corr(a.src, b.amount)", none);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AND false, false", "OR true, true"})
+    void anExistsWhoseCorrelationIsSimplifiedAway(String rest, String constant) {
+        var exists = "EXISTS (SELECT 1 FROM transfers t WHERE t.src = w.id %s)".formatted(rest);
+        assertSameRows("SELECT count(*) FROM watchlist w WHERE %s", exists, constant);
+        assertSameRows("SELECT count(*) FROM watchlist w JOIN transfers USING (id) WHERE NOT %s", exists, constant);
+        assertSameRows("SELECT id, %s FROM watchlist w", exists, constant);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            name BETWEEN 'a' AND 'c'; name >= 'a' AND name <= 'c'
+            nullif(name, 'b'); if(name = 'b', NULL, name)
+            nullif(nullif(name, 'b'), 'c') = 'a'; if(name IN ('b', 'c'), NULL, name = 'a')
+            """)
+    void aCollatedOperandBesideALiteral(String value, String reworded) {
+        assertSameRows(NAMES, value, reworded);
+    }
+
+    @Test
+    @KnownIssue(name = "errors-mended-in-later-spark", failsWith = "INTERNAL_ERROR")
+    void aCollatedWindowBesideALiteral() {
+        assertSameRows(NAMES, "max(name) OVER () = 'e'", "true");
     }
 
     @ParameterizedTest

@@ -11,7 +11,13 @@ private object ChangedFunctions {
   private type Mend = PartialFunction[Expression, Expression]
 
   private val Mends: Map[String, Mend] =
-    Map("aggregate" -> NullableAccumulator.mend, "reduce" -> NullableAccumulator.mend, "reverse" -> ReversedBytes.mend)
+    Map(
+      "aggregate" -> NullableAccumulator.mend,
+      "reduce" -> NullableAccumulator.mend,
+      "reverse" -> ReversedBytes.mend,
+      "between" -> CollatedOperand.mend,
+      "nullif" -> CollatedOperand.mend
+    )
 
   def all: Seq[(FunctionIdentifier, ExpressionInfo, FunctionBuilder)] = for {
     (name, mend) <- Mends.toSeq

@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.UnaryLike
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.window.WindowExec
 import org.apache.spark.sql.types.DataType
 
 /**
@@ -21,7 +22,13 @@ private[spark] final case class GuardedMoments(child: DeclarativeAggregate)
   override lazy val inputAggBufferAttributes: Seq[AttributeReference] = child.inputAggBufferAttributes
   override lazy val initialValues: Seq[Expression] = child.initialValues
   override lazy val updateExpressions: Seq[Expression] = child.updateExpressions
-  override lazy val evaluateExpression: Expression = child.evaluateExpression
+
+  /** A correlation with a constant is NULL. In ANSI mode Spark's own formula would fail, as a division by zero. */
+  override lazy val evaluateExpression: Expression = child match {
+    case _: Corr =>
+      child.evaluateExpression.transformUp { case ratio: Divide => Divide(ratio.left, ratio.right, EvalMode.LEGACY) }
+    case _ => child.evaluateExpression
+  }
 
   /** Each of these states begins with its count. */
   override lazy val mergeExpressions: Seq[Expression] = {
@@ -50,12 +57,16 @@ private[spark] object GuardedMoments {
     override def apply(plan: SparkPlan): SparkPlan =
       if (!HypercubeSettings.areFixesEnabled(conf)) plan
       else
-        plan.transformUp { case aggregate: BaseAggregateExec =>
-          aggregate.transformExpressionsUp {
-            case call @ AggregateExpression(function: DeclarativeAggregate, _, _, _, _) if hasMoments(function) =>
-              call.copy(aggregateFunction = GuardedMoments(function))
-          }
+        plan.transformUp {
+          case aggregate: BaseAggregateExec => guarding(aggregate, hasMoments)
+          case window: WindowExec => guarding(window, _.isInstanceOf[Corr])
         }
+
+    private def guarding(operator: SparkPlan, isMeant: DeclarativeAggregate => Boolean): SparkPlan =
+      operator.transformExpressionsUp {
+        case call @ AggregateExpression(function: DeclarativeAggregate, _, _, _, _) if isMeant(function) =>
+          call.copy(aggregateFunction = GuardedMoments(function))
+      }
   }
 
   private def hasMoments(function: DeclarativeAggregate): Boolean = PartialFunction.cond(function) {

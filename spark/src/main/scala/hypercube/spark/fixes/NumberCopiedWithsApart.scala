@@ -29,7 +29,14 @@ private final class NumberCopiedWithsApart(session: SparkSession) extends Rule[L
   }
 
   private def keptIds(plan: LogicalPlan): Seq[Long] =
-    plan.collectWithSubqueries { case whole: WithCTE if !whole.deterministic => whole }.flatMap(_.cteDefs.map(_.id))
+    plan.collectWithSubqueries { case whole: WithCTE if mayBeKept(whole) => whole }.flatMap(_.cteDefs.map(_.id))
+
+  /**
+   * The join may have moved a draw out into a WITH of its own. Spark would count the readers of that in only one of the
+   * copies, and so put it back.
+   */
+  private def mayBeKept(whole: WithCTE): Boolean = !whole.deterministic ||
+    whole.cteDefs.exists(_.collectWithSubqueries { case reader: CTERelationRef => reader.cteId }.exists(_ < 0))
 
   private def withInputsApart(step: LogicalPlan): LogicalPlan = {
     val taken = mutable.Set.empty[Long]

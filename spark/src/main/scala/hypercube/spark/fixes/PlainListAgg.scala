@@ -5,11 +5,11 @@ import scala.collection.mutable.ArrayBuffer
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.AnalysisErrorAt
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, ListAgg, TypedImperativeAggregate}
-import org.apache.spark.sql.catalyst.expressions.{Expression, NullOrdering, SortDirection, SortOrder}
+import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, NullOrdering, SortDirection, SortOrder}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Pivot}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE_EXPRESSION, PIVOT}
-import org.apache.spark.sql.types.DataType
+import org.apache.spark.sql.types._
 
 /**
  * Spark's `listagg` with plain values for its sort keys. The rewrites of PIVOT and of several DISTINCT aggregates replace
@@ -71,9 +71,31 @@ private[spark] object PlainListAgg {
         }
   }
 
+  /** Spark makes text of the values but not of their sort key, and then refuses the two for being different. */
+  private[fixes] object InsertForDistinctNumbers extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan =
+      if (!SparkFixesExtension.appliesTo(plan)) plan
+      else
+        plan.resolveExpressionsWithPruning(_.containsPattern(AGGREGATE_EXPRESSION)) {
+          case call @ AggregateExpression(list: ListAgg, _, true, _, _) if list.resolved && spellsItsKey(list) =>
+            withPlainKeys(call)
+        }
+  }
+
+  /** Whether two values are equal just if their keys are. That is not so for the zeros of a double, or for an hour that comes twice. */
+  private def spellsItsKey(list: ListAgg): Boolean = (list.child, list.orderExpressions) match {
+    case (Cast(value, StringType, _, _), Seq(key)) if key.child.semanticEquals(value) =>
+      PartialFunction.cond(value.dataType) {
+        case ByteType | ShortType | IntegerType | LongType | BooleanType | DateType | TimestampNTZType |
+            _: DecimalType =>
+          true
+      }
+    case _ => false
+  }
+
   private def withPlainKeys: PartialFunction[Expression, Expression] = {
     case call @ AggregateExpression(list @ ListAgg(value, delimiter, order, _, _), _, _, _, _) if list.resolved =>
-      if (call.isDistinct && list.needSaveOrderValue) refuseOrderOfDistinct(list)
+      if (call.isDistinct && list.needSaveOrderValue && !spellsItsKey(list)) refuseOrderOfDistinct(list)
       val directions = order.map(key => key.direction -> key.nullOrdering)
       call.copy(aggregateFunction = PlainListAgg(value, delimiter, order.map(_.child), directions))
   }

@@ -87,6 +87,8 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     ChangedFunctions.all.foreach(extensions.injectFunction)
     Seq(HideMisleadingEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
       .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
+    extensions.injectPostHocResolutionRule(_ => PlainListAgg.InsertForDistinctNumbers)
+    extensions.injectPreCBORule(_ => GiveExistsACondition)
     extensions.injectPreCBORule(_ => KeepTextSubqueriesApart)
     extensions.injectPlannerStrategy(new NormaliseKeysOfNotIn(_))
     extensions.injectQueryStageOptimizerRule(_ => HideRowCountOfCache)
