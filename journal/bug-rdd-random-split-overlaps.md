@@ -35,5 +35,4 @@ So in a context that PySpark has started, which a default setting of its own sho
 
 **Left as in Spark.** A plan with none of our operators, and a shuffle that the program adds to the RDD.
 
-**Still open.** An independent tester then saw parts overlap under a `LIMIT` without an order, a DataFrame's too, above a shuffle of a cached or locally checkpointed join, and above an exploded `collect_list`.
-No fix has been tried. `ActionsTest.soDoesOneAboveAShuffleOfACachedJoin` is expected to fail, and the other forms have no test.
+A `LIMIT`, a cache, a checkpoint and `collect_list` had [a later fix](bug-random-split-under-a-limit.md).

@@ -42,6 +42,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => NarrowByVersions)
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)
     extensions.injectPreCBORule(_ => RunOtherExtensionsFirst)
+    extensions.injectPreCBORule(_ => RepeatChoicesOfRandomSplit)
     extensions.injectPreCBORule(session => new MaterializeCopiedSubplans(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseMultiJoins)
     extensions.injectPreCBORule(_ => ComputeRandomKeysFirst)

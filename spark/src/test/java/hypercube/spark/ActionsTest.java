@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
@@ -11,6 +12,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.testing.KnownIssue;
+import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +24,11 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.spark.Dependency;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.sql.Dataset;
@@ -40,7 +47,6 @@ import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.FilterExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,6 +56,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Function1;
+import scala.collection.Iterator;
 
 /** Spark reads a result's partitions twice, in part, one by one or all in one task. Each way gives every row once. */
 @Tag("slow")
@@ -220,7 +228,6 @@ class ActionsTest {
     }
 
     @Test
-    @KnownIssue(name = "random-split-overlaps", failsWith = "in the order of their arrival")
     void soDoesOneAboveAShuffleOfACachedJoin() {
         var joined = spark.sql("SELECT hash(a.id, 5) AS h FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
         joined.cache().createOrReplaceTempView("cached_join");
@@ -232,6 +239,137 @@ class ActionsTest {
         } finally {
             joined.unpersist(true);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneAboveAShuffleOfACheckpointedJoin(boolean isEager) {
+        spark.sql("SELECT hash(a.id) AS h FROM range(3000) a JOIN range(3000) b ON a.id = b.id")
+                .localCheckpoint(isEager)
+                .createOrReplaceTempView("saved_join");
+        for (var partition : partitionsOfASplit("SELECT DISTINCT h FROM saved_join", row -> row.getInt(0))) {
+            assertTrue(Ordering.natural().isOrdered(partition), "Rows are drawn in the order of their arrival");
+        }
+    }
+
+    @Test
+    void anRddsRandomSplitCollectsAListInOneOrder() {
+        var sql = "SELECT explode(collect_list(h)) FROM (SELECT /*+ REPARTITION(1) */ hash(a.id) AS h FROM %s)";
+        var values = partitionsOfASplit(sql, row -> row.getInt(0)).get(0);
+        assertEquals(ROWS, values.size());
+        assertTrue(Ordering.natural().isOrdered(values), "Rows are collected in the order of their arrival");
+    }
+
+    /** PySpark takes the RDD of the DataFrame's own plan, whose last LIMIT has a shuffle inside it. */
+    @Test
+    void pySparksRandomSplitSortsWhatALimitHasGathered() {
+        var context = spark.sparkContext();
+        context.conf().set("spark.serializer.objectStreamReset", "100");
+        try {
+            var rows = spark.sql("""
+                    SELECT * FROM (SELECT /*+ REPARTITION(4, id) */ a.id FROM range(3000) a JOIN range(3000) b ON a.id = b.id)
+                    LIMIT 2000""");
+            assertEquals(2000, rows.collectAsList().size());
+            var sortersBytes = rows.queryExecution()
+                    .toRdd()
+                    .toJavaRDD()
+                    .map(row -> TaskContext.get().taskMemoryManager().getMemoryConsumptionForThisTask());
+            var sorted = sortersBytes.randomSplit(new double[] {1}, 7)[0].filter(bytes -> bytes > 0);
+            assertEquals(2000, sorted.count(), "Rows are drawn in the order of their arrival");
+        } finally {
+            context.conf().remove("spark.serializer.objectStreamReset");
+        }
+    }
+
+    /** The rows come in another order for each split, as a block's may. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT id FROM mixed LIMIT 500; 0; 500
+            SELECT id FROM mixed LIMIT 500 OFFSET 100; 100; 600
+            SELECT id FROM mixed OFFSET 100; 100; 1000
+            SELECT hash(now(), id), id FROM mixed LIMIT 500; 0; 500
+            SELECT id FROM mixed UNION ALL SELECT id FROM range(2000, 3000) LIMIT 500; 0; 500
+            WITH w AS (SELECT id FROM mixed ORDER BY id DIV 400 DESC) SELECT id FROM w LIMIT 100; 800; 900
+            SELECT id FROM (SELECT id FROM mixed LIMIT 500) JOIN range(1000) USING (id); 0; 500
+            """)
+    void randomSplitsOfALimitCountTheSameRows(String sql, int from, int to) {
+        defineMixedJoin();
+        assertTrue(EXPECTED.subList(from, to).equals(idsOfSplits(sql)), "The splits lose or repeat rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"TABLESAMPLE (50 PERCENT) REPEATABLE (1)", "WHERE rand(1) < 0.5", "ORDER BY rand(1) LIMIT 500"})
+    void randomSplitsOfASampleDrawTheSameRows(String sample) {
+        defineMixedJoin();
+        var anywhere = udf((UDF1<Long, Double>) id -> Math.random(), DataTypes.DoubleType);
+        spark.table("mixed").repartition(2, anywhere.apply(col("id"))).createOrReplaceTempView("dealt");
+        var ids = idsOfSplits("SELECT id FROM dealt " + sample);
+        assertEquals(500, ids.size(), 100);
+        assertTrue(Ordering.natural().isStrictlyOrdered(ids), "The splits repeat rows");
+    }
+
+    @Test
+    void randomSplitsOfALimitKeepTheOrderOfACheckpoint() {
+        spark.sql("SELECT a.id FROM range(1000) a JOIN range(1000) b ON a.id = b.id ORDER BY -a.id")
+                .localCheckpoint()
+                .createOrReplaceTempView("saved");
+        assertEquals(EXPECTED.subList(990, 1000), idsOfSplits("SELECT id FROM saved LIMIT 10"));
+    }
+
+    @Test
+    @KnownIssue(name = "random-split-overlaps", failsWith = "The splits repeat rows")
+    void anRddsRandomSplitOutlastsTheLossOfWhatALimitHasKept() {
+        defineMixedJoin();
+        var kept = spark.sql("FROM mixed UNION ALL FROM range(2000, 2001) LIMIT 500")
+                .javaRDD();
+        var parts = kept.map(row -> row.getLong(0)).randomSplit(new double[] {1, 1}, 7);
+        var first = parts[0].collect();
+        var outputs = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+        Dependency<?> input = kept.rdd().dependencies().head();
+        while (!(input instanceof ShuffleDependency<?, ?, ?> gathering)) {
+            input = input.rdd().dependencies().head();
+        }
+        outputs.unregisterAllMapAndMergeOutput(gathering.shuffleId());
+        assertTrue(Collections.disjoint(first, parts[1].collect()), "The splits repeat rows");
+    }
+
+    @Test
+    @KnownIssue(name = "barrier-over-join-fails", failsWith = "BarrierJobUnsupportedRDDChainException")
+    void aBarrierStageReadsAJoinsRdd() {
+        spark.conf().set("spark.hypercube.workers", 2);
+        var rows = spark.sql("SELECT a.id FROM range(0, 1000, 1, 7) a JOIN range(1000) b ON a.id = b.id")
+                .rdd();
+        var together = rows.barrier()
+                .mapPartitions(
+                        (Function1<Iterator<Row>, Iterator<Row>> & Serializable) all -> all,
+                        false,
+                        rows.elementClassTag());
+        assertEquals(1000, assertDoesNotThrow(together::count));
+    }
+
+    private void defineMixedJoin() {
+        mixed(spark.sql("SELECT a.id FROM range(1000) a JOIN range(1000) b ON a.id = b.id"))
+                .createOrReplaceTempView("mixed");
+    }
+
+    private static Dataset<Row> mixed(Dataset<Row> rows) {
+        return rows.repartition(1)
+                .mapPartitions(
+                        (MapPartitionsFunction<Row, Row>) all -> {
+                            var shuffled = Lists.newArrayList(all);
+                            Collections.shuffle(shuffled);
+                            return shuffled.iterator();
+                        },
+                        Encoders.row(rows.schema()));
+    }
+
+    private List<Long> idsOfSplits(String sql) {
+        return Stream.of(spark.sql(sql).randomSplit(new double[] {1, 1}, 7))
+                .flatMap(part -> part.collectAsList().stream())
+                .map(row -> row.<Long>getAs("id"))
+                .sorted()
+                .toList();
     }
 
     /** The last digits of such a sum depend on the order of its terms. */
@@ -278,16 +416,8 @@ class ActionsTest {
     /** The rows come in another order for each split, as a block's may. */
     @Test
     void randomSplitsOfRowsThatDifferOnlyInAMapGiveEveryRowOnce() {
-        var rows = spark.sql(
-                        "SELECT a.id % 3 AS k, map('id', a.id) AS m FROM range(1000) a JOIN range(1000) b ON a.id = b.id")
-                .repartition(1)
-                .mapPartitions(
-                        (MapPartitionsFunction<Row, Row>) all -> {
-                            var shuffled = Lists.newArrayList(all);
-                            Collections.shuffle(shuffled);
-                            return shuffled.iterator();
-                        },
-                        Encoders.row(StructType.fromDDL("k BIGINT, m MAP<STRING, BIGINT>")));
+        var rows = mixed(spark.sql(
+                "SELECT a.id % 3 AS k, map('id', a.id) AS m FROM range(1000) a JOIN range(1000) b ON a.id = b.id"));
         var found = Stream.of(rows.randomSplit(new double[] {1, 1}, 7))
                 .flatMap(part -> part.collectAsList().stream())
                 .map(row -> row.<String, Long>getJavaMap(1).get("id"))

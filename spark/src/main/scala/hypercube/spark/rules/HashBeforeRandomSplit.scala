@@ -32,7 +32,7 @@ private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
   }
 
   /** A group's keys suffice. Without any column to go by, only one partition is sure to hold the same rows. */
-  private def hashed(rows: LogicalPlan, columns: Seq[Expression]): LogicalPlan = {
+  private[rules] def hashed(rows: LogicalPlan, columns: Seq[Expression]): LogicalPlan = {
     val unique = rows.distinctKeys.filter(keys => keys.nonEmpty && keys.subsetOf(ExpressionSet(columns)))
     val keys = if (unique.isEmpty) columns else columns.filter(column => unique.exists(_.contains(column)))
     if (keys.isEmpty) RepartitionByExpression(Seq(Literal(0)), rows, Some(1))

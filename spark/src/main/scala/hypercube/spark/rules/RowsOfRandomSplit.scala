@@ -1,5 +1,8 @@
 package hypercube.spark.rules
 
+import scala.collection.mutable
+
+import hypercube.spark.driver.UnorderedRdd
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.SparkJob
@@ -13,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.{
   UnsafeProjection
 }
 import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
+import org.apache.spark.sql.hypercube.Lineage
 
 /**
  * An RDD's `randomSplit` draws by a row's position, anew for each part, and a block gives a partition's rows in another
@@ -21,7 +25,18 @@ import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
 private[spark] object RowsOfRandomSplit {
   private val IsSplit: String = "spark.hypercube.job.isRandomSplit"
 
+  private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
+
   def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) job.properties.setProperty(IsSplit, "true")
+
+  /** A checkpoint forgets where its rows came from once a job has filled it. */
+  def noteCheckpointsOf(job: SparkJob): Unit =
+    for (rows <- job.checkpoints if comeFromOurOperators(rows)) synchronized(checkpointsOfOurs(rows) = ())
+
+  def comeFromOurOperators(rows: RDD[_]): Boolean =
+    Lineage
+      .of(rows)
+      .exists(step => step.isInstanceOf[UnorderedRdd[_]] || synchronized(checkpointsOfOurs.contains(step)))
 
   /** @param order goes before the columns, which only break its ties */
   def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] =
@@ -30,8 +45,10 @@ private[spark] object RowsOfRandomSplit {
     }
 
   /** Keys by which only the same values tie, whatever their types. */
-  def keysOf(columns: Seq[Attribute]): Seq[Expression] =
-    columns.filter(column => RowOrdering.isOrderable(column.dataType)) :+ RowBytes(columns)
+  def keysOf(columns: Seq[Attribute]): Seq[Expression] = comparable(columns) :+ RowBytes(columns)
+
+  def comparable(columns: Seq[Attribute]): Seq[Attribute] =
+    columns.filter(column => RowOrdering.isOrderable(column.dataType))
 
   private def sorted(
       rows: Iterator[InternalRow],

@@ -35,7 +35,7 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
     case exchange: ShuffleExchangeExec if exchange.outputPartitioning.numPartitions == 1 => plan.mapChildren(inStage)
     case _: Exchange => plan
     case top: TakeOrderedAndProjectExec if appliesTo(top) =>
-      replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child), child = inStage(top.child)))
+      replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child.output), child = inStage(top.child)))
     case _ if goesByPosition(plan) && appliesTo(plan) => plan.mapChildren(child => sorted(inStage(child)))
     case _ => plan.mapChildren(inStage)
   }
@@ -45,9 +45,10 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
     case _: TakeOrderedAndProjectExec => rows
     case _ if !mayChangeOrder(rows) || hasHiddenOrder(rows) => rows
     case _: ProjectExec if isOrdered(rows) => rows.mapChildren(sorted)
-    case sort: SortExec if !sort.global => replacing(sort, sort.copy(sortOrder = withoutTies(sort.sortOrder, sort)))
+    case sort: SortExec if !sort.global =>
+      replacing(sort, sort.copy(sortOrder = withoutTies(sort.sortOrder, sort.output)))
     case _ =>
-      val order = withoutTies(rows.outputOrdering, rows)
+      val order = withoutTies(rows.outputOrdering, rows.output)
       if (order.size == rows.outputOrdering.size) rows else SortExec(order, global = false, rows)
   }
 
@@ -59,10 +60,9 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
 }
 
 private object SortBeforeRandomValues {
-  def withoutTies(order: Seq[SortOrder], rows: SparkPlan): Seq[SortOrder] = {
-    val comparable = rows.output.filter(column => RowOrdering.isOrderable(column.dataType))
-    val ambiguous = rows.output.filterNot(column => tiesOnlyWithItself(column.dataType))
-    val keys = comparable ++ Option.when(ambiguous.nonEmpty)(RowBytes(ambiguous))
+  def withoutTies(order: Seq[SortOrder], columns: Seq[Attribute]): Seq[SortOrder] = {
+    val ambiguous = columns.filterNot(column => tiesOnlyWithItself(column.dataType))
+    val keys = RowsOfRandomSplit.comparable(columns) ++ Option.when(ambiguous.nonEmpty)(RowBytes(ambiguous))
     order ++ keys.filterNot(key => order.exists(_.child.semanticEquals(key))).map(SortOrder(_, Ascending))
   }
 

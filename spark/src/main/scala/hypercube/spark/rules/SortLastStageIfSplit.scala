@@ -1,6 +1,8 @@
 package hypercube.spark.rules
 
 import hypercube.spark.batch.SurvivorScanExec
+import hypercube.spark.fixes.GuardedMoments
+import hypercube.spark.recognise.Repeatability
 import hypercube.spark.rules.SortBeforeRandomValues.{goesByPosition, mayHaveBeenSorted, replacing, withoutTies}
 import hypercube.spark.vector.joining.CopiedRowsExec
 import org.apache.spark.rdd.RDD
@@ -11,6 +13,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec, ObjectHashAggregateExec}
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange._
 import org.apache.spark.sql.types.ObjectType
 
@@ -25,14 +28,27 @@ import org.apache.spark.sql.types.ObjectType
  */
 private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan =
-    if (!plan.isInstanceOf[Exchange] && PhysicalPlans.readsOurOperators(plan) && mayBeSplit(plan)) inOneOrder(plan)
+    if (!plan.isInstanceOf[Exchange] && readsOurRows(plan) && mayBeSplit(plan)) inOneOrder(plan)
     else plan
 
+  private def readsOurRows(plan: SparkPlan): Boolean =
+    PhysicalPlans.readsOurOperators(plan) || PhysicalPlans.reads(plan) {
+      case cache: InMemoryTableScanExec => readsOurRows(cache.relation.cachedPlan)
+      case scan: RDDScanExec => RowsOfRandomSplit.comeFromOurOperators(scan.rdd)
+      case scan: ExternalRDDScanExec[_] => RowsOfRandomSplit.comeFromOurOperators(scan.rdd)
+    }
+
   private def inOneOrder(rows: SparkPlan): SparkPlan = rows match {
+    case cut: CollectLimitExec
+        if !cut.child.isInstanceOf[GatherFirstRowsExec] && cut.child.outputPartitioning != SinglePartition =>
+      cut.mapChildren(all => GatherFirstRowsExec(cut.limit, inOneOrder(all)))
     case _ if !mayChangeOrder(rows) => rows
     case sort: SortExec => SortIfSplitExec(sort.sortOrder, sort)
-    case top: TakeOrderedAndProjectExec => replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child)))
-    case groups: BaseAggregateExec if isHashed(groups) => SortIfSplitExec(keysOf(groups), groups)
+    case top: TakeOrderedAndProjectExec =>
+      replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child.output)))
+    case groups: BaseAggregateExec if isHashed(groups) =>
+      val ignoresOrder = groups.aggregateExpressions.map(GuardedMoments.functionOf).forall(Repeatability.ignoresOrder)
+      SortIfSplitExec(keysOf(groups), if (ignoresOrder) groups else groups.mapChildren(inOneOrder))
     case _ if isShuffled(rows) || !lastStage(rows).exists(mustComeAfterTheSort) => SortIfSplitExec(Nil, rows)
     case _ => rows.mapChildren(inOneOrder)
   }

@@ -116,6 +116,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     }(parasitic)
     if (holdings.nonEmpty) job.drained.onComplete(_ => holdings.foreach(_.close()))(parasitic)
     RowsOfRandomSplit.tellTasksOf(job)
+    RowsOfRandomSplit.noteCheckpointsOf(job)
     submit()
     id.flatMap(over.get).flatten.foreach(job.cancel)
   }

@@ -29,6 +29,9 @@ final class SparkJob private[hypercube] (
   def shuffles: Seq[ShuffleDependency[_, _, _]] =
     outputs ++ rdds.flatMap(_.dependencies).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
 
+  /** The checkpoints that it may fill. */
+  def checkpoints: Seq[RDD[_]] = rdds.filter(_.checkpointData.exists(!_.isCheckpointed))
+
   /** Whether it reads a part of an RDD's `randomSplit`. */
   def splitsAtRandom: Boolean = rdds.exists {
     case python: PythonRDD => SparkJob.maySplit(FieldUtils.readField(python, "func", true).asInstanceOf[PythonFunction])
