@@ -325,6 +325,18 @@ class RemoteCommandsTest {
         assertEquals(List.of("", "BAD_SQL"), errorsIn("out"));
     }
 
+    /** Spark's JDBC driver reads its rows through this client. */
+    @Test
+    void theJvmClientReadsTwoColumnsOfOneName() throws IOException {
+        try (var session = SessionFactory.remote(gateway.url())) {
+            var rows = session.sql("SELECT id, -id AS ID, 7 AS id_1 FROM range(1, 3, 1, 2)")
+                    .collectAsList();
+            assertEquals("[[1,-1,7], [2,-2,7]]", rows.toString());
+            assertEquals(
+                    List.of("id", "ID_2", "id_1"), List.of(rows.get(0).schema().fieldNames()));
+        }
+    }
+
     /** A query has settled on its version before it leaves the queue. */
     private static void awaitRunning(String sql) {
         var session = SessionFactory.remote(gateway.url());

@@ -1,8 +1,9 @@
 package hypercube.gateway.result;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
@@ -15,18 +16,28 @@ public final class ColumnNames {
 
     /** The same columns, of which a second {@code src} has become {@code src_1}, unless another has that name. So have the fields of structs. */
     public static StructType distinct(StructType schema) {
-        var written = new HashSet<String>();
-        var taken = new HashSet<String>();
-        Stream.of(schema.fieldNames()).forEach(name -> taken.add(name.toLowerCase(Locale.ROOT)));
+        var names = distinct(List.of(schema.fieldNames())).iterator();
         var distinct = new StructType();
         for (StructField column : schema.fields()) {
-            String name = column.name();
+            distinct =
+                    distinct.add(names.next(), distinctWithin(column.dataType()), column.nullable(), column.metadata());
+        }
+        return distinct;
+    }
+
+    public static List<String> distinct(List<String> names) {
+        var written = new HashSet<String>();
+        var taken = new HashSet<String>();
+        names.forEach(name -> taken.add(name.toLowerCase(Locale.ROOT)));
+        var distinct = new ArrayList<String>();
+        for (String own : names) {
+            String name = own;
             if (!written.add(name.toLowerCase(Locale.ROOT))) {
                 for (int copy = 1; !taken.add(name.toLowerCase(Locale.ROOT)); copy++) {
-                    name = column.name() + "_" + copy;
+                    name = own + "_" + copy;
                 }
             }
-            distinct = distinct.add(name, distinctWithin(column.dataType()), column.nullable(), column.metadata());
+            distinct.add(name);
         }
         return distinct;
     }

@@ -43,6 +43,7 @@ final class ConnectServer {
         // Spark's failures are kept by a session, whose user is known only after authentication.
         server.intercept(new ErrorCodeInterceptor(spark));
         SessionArtifacts.hideFromOtherJobs(spark);
+        server.intercept(new RepeatedNamesInterceptor());
         server.intercept(new ArtifactInterceptor());
         serverContext.quarantine().ifPresent(quarantine -> server.intercept(new QuarantineInterceptor(quarantine)));
         GatewaySetting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
