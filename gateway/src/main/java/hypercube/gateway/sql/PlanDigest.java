@@ -24,6 +24,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
 import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
@@ -34,6 +35,8 @@ import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
+import org.apache.spark.sql.catalyst.util.GenericArrayData;
+import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -62,6 +65,9 @@ import scala.Product;
 final class PlanDigest {
     private static final String SNAPSHOT = "hypercube.snapshot";
     private static final Pattern TIME_OF_DAY = Pattern.compile("[\\s\\p{Cntrl}]*+(T|\\d++:)");
+
+    /** Spark puts this into the metadata of a column that is taken from a DataFrame, and so into the types of structs. */
+    private static final Pattern DATASET_NUMBER = Pattern.compile("\"__dataset_id\":\\d++");
 
     private final Hasher hasher = Hashing.sha256().newHasher();
 
@@ -136,6 +142,14 @@ final class PlanDigest {
             return add(view.child());
         } else if (part instanceof UnsafeRow row) {
             return add(row.getBytes());
+        } else if (part instanceof NamedLambdaVariable variable) {
+            return addAll(List.of(variable.dataType(), variable.nullable(), variable.exprId()));
+        } else if (part instanceof scala.collection.Map<?, ?> options) {
+            return add(options.toList());
+        } else if (part instanceof GenericArrayData constant) {
+            return addAll(Arrays.asList(constant.array()));
+        } else if (part instanceof MapData constant) {
+            return add(constant.keyArray()) && add(constant.valueArray());
         }
         return part instanceof Product node && addFieldsOf(node);
     }
@@ -165,7 +179,8 @@ final class PlanDigest {
         return add(ordinals.computeIfAbsent(identifier, first -> ordinals.size()));
     }
 
-    private boolean addText(String text) {
+    private boolean addText(String written) {
+        String text = isOfDefinition ? DATASET_NUMBER.matcher(written).replaceAll("") : written;
         hasher.putInt(text.length()).putUnencodedChars(text);
         return true;
     }

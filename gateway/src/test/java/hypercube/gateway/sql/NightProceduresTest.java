@@ -20,7 +20,6 @@ import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.night.NightSubmission;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,11 +115,26 @@ class NightProceduresTest {
         }
     }
 
-    @Test
-    @KnownIssue(name = "night-refuses-equal-dataframe", failsWith = "OUTPUT_EXISTS")
-    void aResultOutlivesAnEqualDataFrameWithALambda() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM range(3) WHERE exists(array(id), a -> a > %d)",
+                "SELECT transform(array(id), x0 -> transform(array(7L), x1 -> x%d)) AS n FROM range(3)",
+                "SELECT to_json(struct(id), map('pretty', string(%d = 1))) AS n FROM range(3)"
+            })
+    void aResultOutlivesAnEqualDataFrameButNoOther(String frame) {
         for (int run = 0; run < 2; run++) {
-            session.range(3).where("exists(array(id), a -> a > 0)").createOrReplaceTempView("frame");
+            session.sql(frame.formatted(0)).createOrReplaceTempView("frame");
+            assertEquals("", errorOf("FROM frame"));
+        }
+        session.sql(frame.formatted(1)).createOrReplaceTempView("frame");
+        assertEquals("OUTPUT_EXISTS", errorOf("FROM frame"));
+    }
+
+    @Test
+    void aResultOutlivesAnEqualPivot() {
+        for (int run = 0; run < 2; run++) {
+            session.range(3).groupBy().pivot("id").count().createOrReplaceTempView("frame");
             assertEquals("", errorOf("FROM frame"));
         }
     }
