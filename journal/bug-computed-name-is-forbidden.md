@@ -10,4 +10,4 @@
 
 **Test.** `MisleadingStatementsTest.aChangeMayComputeItsTablesName`.
 
-**Cost.** The name is computed twice.
+**Cost.** The name was computed twice, until [a later fix](bug-name-with-the-time-in-it.md).

@@ -34,7 +34,8 @@ public final class StatementGuard {
     /** Which table such a statement may change is for the catalog to say. */
     private static final Set<String> CHANGES = Set.of("""
             CreateTable CreateTableAsSelect CreateView DeleteFromTable DropTable InsertIntoStatement MergeIntoTable
-            ReplaceTable ReplaceTableAsSelect TruncateTable UpdateTable UnresolvedIdentifier UnresolvedTable
+            OverwriteByExpression ReplaceTable ReplaceTableAsSelect TruncateTable UpdateTable
+            UnresolvedIdentifier UnresolvedTable
             """.split("\\s+"));
 
     private StatementGuard() {}

@@ -28,6 +28,7 @@ import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTable;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
@@ -44,10 +45,13 @@ import scala.collection.immutable.Seq;
 /** A parsed statement that changes one of the store's tables or views, and so publishes a version. */
 record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     /** Empty for any other statement, such as one about a temporary view or another catalog. */
-    static Optional<ChangeStatement> of(SparkSession session, String sql, LogicalPlan plan) {
+    static Optional<ChangeStatement> of(SparkSession session, String sql, LogicalPlan parsed) {
+        LogicalPlan plan = targetOf(parsed)
+                .map(target -> withComputedName(parsed, target, session))
+                .orElse(parsed);
         boolean creates = plan instanceof CreateView || plan instanceof V2CreateTablePlan;
         return targetOf(plan)
-                .flatMap(target -> nameOf(target, session))
+                .flatMap(ChangeStatement::nameOf)
                 .filter(name -> creates || !session.sessionState().catalog().isTempView(name))
                 .flatMap(name -> GatewayCatalog.identifierOf(session, asJava(name)))
                 .map(target -> new ChangeStatement(sql, plan, target));
@@ -73,6 +77,9 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
             draft.drop();
         } else if (plan.exists(part -> part instanceof MergeIntoTable merge && merge.withSchemaEvolution())) {
             throw mistake("A MERGE cannot add columns, so leave out WITH SCHEMA EVOLUTION. A load with --evolve can.");
+        } else if (plan.exists(OverwriteByExpression.class::isInstance)) {
+            throw mistake(
+                    "An INSERT has no REPLACE WHERE here. Write a MERGE, or an INSERT OVERWRITE that also selects the rows that stay.");
         } else {
             declaredColumns(plan).forEach(ChangeStatement::requireNoLength);
             SparkInternals.carryOut(session, plan);
@@ -80,9 +87,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     }
 
     private static List<ColumnDefinition> declaredColumns(LogicalPlan plan) {
-        if (plan instanceof PlanWithUnresolvedIdentifier late) {
-            return declaredColumns(withAnyName(late));
-        } else if (plan instanceof CreateTable create) {
+        if (plan instanceof CreateTable create) {
             return asJava(create.columns());
         }
         return plan instanceof ReplaceTable replace ? asJava(replace.columns()) : List.of();
@@ -113,6 +118,8 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
             return targetOf(withAnyName(late)).map(target -> late);
         } else if (plan instanceof InsertIntoStatement insert) {
             return Optional.of(insert.table());
+        } else if (plan instanceof OverwriteByExpression insert) {
+            return Optional.of((LogicalPlan) insert.table());
         } else if (plan instanceof V2CreateTablePlan create) {
             return Optional.of(create.name());
         }
@@ -134,17 +141,31 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         return late.planBuilder().apply(anyName, late.children());
     }
 
-    private static Optional<Seq<String>> nameOf(LogicalPlan target, SparkSession session) {
+    private static Optional<Seq<String>> nameOf(LogicalPlan target) {
         if (target instanceof SubqueryAlias alias) {
-            return nameOf(alias.child(), session);
-        } else if (target instanceof PlanWithUnresolvedIdentifier late) {
-            return computedName(late, session);
+            return nameOf(alias.child());
         } else if (target instanceof UnresolvedRelation relation) {
             return Optional.of(relation.multipartIdentifier());
         } else if (target instanceof UnresolvedTable table) {
             return Optional.of(table.multipartIdentifier());
         }
         return target instanceof UnresolvedIdentifier name ? Optional.of(name.nameParts()) : Optional.empty();
+    }
+
+    /** The name is computed only once, since one that has the time in it would come out differently in each run. */
+    private static LogicalPlan withComputedName(LogicalPlan statement, LogicalPlan target, SparkSession session) {
+        if (target instanceof SubqueryAlias alias) {
+            return withComputedName(statement, alias.child(), session);
+        } else if (target instanceof PlanWithUnresolvedIdentifier late) {
+            return computedName(late, session)
+                    .map(name -> replacing(statement, late, late.planBuilder().apply(name, late.children())))
+                    .orElse(statement);
+        }
+        return statement;
+    }
+
+    private static LogicalPlan replacing(LogicalPlan plan, LogicalPlan part, LogicalPlan replacement) {
+        return plan == part ? replacement : plan.mapChildren(child -> replacing(child, part, replacement));
     }
 
     /** An analyst may not compute names, and nothing of the statement is evaluated before it is refused. */

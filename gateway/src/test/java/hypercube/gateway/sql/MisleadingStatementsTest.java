@@ -206,6 +206,23 @@ class MisleadingStatementsTest {
         assertRefused(ErrorCode.BAD_SQL, "Write STRING", () -> session.sql(create.formatted("IDENTIFIER('c' || '1')")));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CREATE TABLE %s (id INT)", "CREATE TABLE %s AS FROM range(0)", "CREATE VIEW %s AS FROM range(0)"
+            })
+    void aNameMayHaveTheTimeInIt(String create) {
+        var made = session.sql(create.formatted("IDENTIFIER('at_' || unix_micros(current_timestamp()))"));
+        assertEquals("id", session.table(made.first().<String>getAs("name")).columns()[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO pay", "WITH w AS (SELECT 1) INSERT INTO IDENTIFIER('pa' || 'y')"})
+    void anInsertThatReplacesSomeRowsIsToldWhatToWrite(String insert) {
+        session.sql("CREATE TABLE IF NOT EXISTS pay AS SELECT 8 AS id");
+        assertRefused(ErrorCode.BAD_SQL, "Write a MERGE", () -> session.sql(insert + " REPLACE WHERE id = 8 SELECT 9"));
+        assertEquals(8, session.table("pay").first().getInt(0));
+    }
+
     @Test
     void aChangeMayComputeItsTablesName() {
         session.sql("DECLARE suffix = '2'");
