@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
+from known_issue import known_issue
 from pyspark.errors import PySparkException
 from pyspark.sql import Window
 from pyspark.sql import functions as F
@@ -232,6 +233,16 @@ def test_the_garbage_collector_closes_no_session_of_these_tests(gateway, admin):
     client = gateway.connect(ADMIN_TOKEN).client
     gc.collect()
     assert not client.is_closed
+
+
+@known_issue("sql-loses-dropped-checkpoint", fails_with="No DataFrame with id")
+def test_a_query_keeps_the_checkpoint_that_it_was_given(admin):
+    query = admin.sql("SELECT * FROM {rows}", rows=admin.range(3).localCheckpoint())
+    gc.collect()
+    try:
+        assert query.count() == 3
+    except PySparkException as failure:
+        raise AssertionError(str(failure)) from failure
 
 
 def test_the_web_pages_are_for_operators(gateway, add_user):
