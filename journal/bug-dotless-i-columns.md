@@ -9,3 +9,5 @@
 **Fix.** Names that are equal in either way are refused.
 
 **Test.** `ChangesTest.namesThatSparkCannotTellApartAreRefused`.
+
+**Cost.** A table cannot have both such names.

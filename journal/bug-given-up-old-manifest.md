@@ -9,3 +9,5 @@
 **Fix.** A load that no manifest has belongs to the version that was given up. If several were, it cannot be told which, and the error says so and names the ways out.
 
 **Test.** `LostManifestTest.aLoadKeepsTheNumberOfTheOneVersionThatWasGivenUp`.
+
+**Cost.** None measured.

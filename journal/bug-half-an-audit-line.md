@@ -9,3 +9,5 @@
 **Fix.** The first write, and each after a failed one, begins a new line if the file ends within one.
 
 **Test.** `AuditLogTest.halfALineDoesNotSpoilTheNext`.
+
+**Cost.** A look at the file's end before those writes.

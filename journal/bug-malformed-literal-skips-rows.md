@@ -9,3 +9,5 @@
 **Fix.** Such a condition gives the reader no filter.
 
 **Test.** `ChangesTest.textThatIsNotUtf8IsFound`.
+
+**Cost.** Such a condition skips no files.

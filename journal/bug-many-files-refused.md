@@ -9,3 +9,5 @@
 **Fix.** The store reads its metadata without that limit. Iceberg's own Java reader keeps it, so it cannot open so large a snapshot.
 
 **Test.** `LargeSnapshotTest`.
+
+**Cost.** None measured.

@@ -9,3 +9,5 @@
 **Fix.** The clause is refused.
 
 **Test.** `ChangesTest.aMergeDoesNotPretendToAddColumns`.
+
+**Cost.** A statement with that clause no longer runs.

@@ -9,3 +9,5 @@
 **Fix.** A nested `NOT NULL` is refused as any constraint is, and a snapshot's schema is always read as nullable, which covers tables that exist. A 0 that was stored is not repaired.
 
 **Test.** `ChangesTest.aNotNullInsideAColumnIsAConstraintToo`.
+
+**Cost.** A definition with a nested `NOT NULL` no longer runs.

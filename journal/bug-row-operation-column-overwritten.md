@@ -9,3 +9,5 @@
 **Fix.** Those statements refuse a table with one of the four names. Loads and queries of it go on.
 
 **Test.** `ChangesTest.aColumnThatSparkWouldOverwriteStopsTheStatement`.
+
+**Cost.** Such a table cannot be changed by those statements until its column is renamed.
