@@ -145,6 +145,8 @@ class TextAndDecimalsTest {
             SELECT if(id = 1, array(struct(f AS x)), array(struct(d AS x))) FROM wide
             SELECT array(d) IN (array(f)) FROM wide
             SELECT id FROM wide WHERE array(d) IN (SELECT array(f) FROM wide)
+            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.4))
+            SELECT * FROM wide PIVOT (max(f) FOR (d, id) IN ((1, 1.4) AS x))
             SELECT v FROM wide UNPIVOT (v FOR k IN (d, f))
             VALUES 1.4, 12345678901234567890123456789012345678
             SELECT acct FROM t UNION SELECT text FROM t
@@ -164,6 +166,8 @@ class TextAndDecimalsTest {
             SELECT coalesce(d, f) > 0.6 FROM wide GROUP BY coalesce(d, f); [[null], [false], [true], [true]]
             SELECT if(id = 1, f * 0.99, d::DECIMAL(38, 2)) FROM wide;      [[null], [0.00], [1.39], [2.00]]
             SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.97], [2.00]]
+            SELECT map(d, 7)[1.4], element_at(map(d, 7), f), map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
+            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
             SELECT coalesce(d, '0.1') FROM wide;                           [[0.0], [0.1], [1.0], [2.0]]
             SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.466667]]
             """)
@@ -198,8 +202,6 @@ class TextAndDecimalsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
-            SELECT map(d, 1)[1.4] FROM wide WHERE id = 1
-            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.4))
             SELECT max(id) FROM wide WHERE id = '1.4'
             """)
     @KnownIssue(name = "fraction-takes-keys-type", failsWith = "matched")

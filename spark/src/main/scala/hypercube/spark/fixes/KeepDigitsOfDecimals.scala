@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
+import org.apache.spark.sql.types.{DecimalType, DoubleType, FloatType, MapType, NumericType}
 
 /**
  * Spark's common type for two decimals drops places where it would pass 38 digits, and that for a decimal and a text is DOUBLE.
@@ -44,6 +45,8 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
     value.transformDownWithPruning(_.containsPattern(CAST)) {
       case test @ (_: BinaryComparison | _: In | _: InSubquery) =>
         new ExactComparisons(approximations, keys).mended(test)
+      case lookup @ (_: GetMapValue | _: ElementAt) if lookup.children.head.dataType.isInstanceOf[MapType] =>
+        lookup.withNewChildren(Seq(lookup.children.head, unroundedKey(lookup.children.last)))
       case parent =>
         val checks = checksOf(merged(parent), approximations, parent.isInstanceOf[ArrayContains])
         if (checks.isEmpty) parent
@@ -54,6 +57,21 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
             case other => other
           }
     }
+
+  /** Spark casts a subscript to the type of the map's keys. If that changes its value, it is none of them. */
+  private def unroundedKey(key: Expression): Expression = key match {
+    case ImplicitCast(cast) if cast.deterministic =>
+      keepsItsValue(cast).fold(key)(If(_, cast, Literal(null, cast.dataType)))
+    case _ => key
+  }
+
+  /** A test for a cast that may round a number to an exact type. */
+  def keepsItsValue(cast: Cast): Option[Expression] = (cast.child.dataType, cast.dataType) match {
+    case (_, FloatType | DoubleType) => None
+    case (from: NumericType, to: NumericType) if !Cast.canUpCast(from, to) =>
+      Some(EqualTo(NumberKey(cast.child), NumberKey(cast)))
+    case _ => None
+  }
 
   /** The groups of arguments that have a common type. */
   private def merged(parent: Expression): Seq[Seq[Expression]] = parent match {
