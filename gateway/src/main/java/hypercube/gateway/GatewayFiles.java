@@ -2,6 +2,7 @@ package hypercube.gateway;
 
 import com.google.common.io.FileBackedOutputStream;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.disk.ConfirmedReads;
 import hypercube.store.disk.FolderSync;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.VerifiedOutput;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStreamBuilder;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -24,6 +26,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options.CreateFileOptionKeys;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -37,6 +40,7 @@ public final class GatewayFiles {
 
     private GatewayFiles() {}
 
+    /** For writing. Its own reads can be stale, unlike those of this class. */
     public static FileSystem of(Path path) throws IOException {
         String scheme = path.toUri().getScheme();
         return scheme == null || scheme.equals("file") ? LOCAL : LocationParser.fileSystemOf(path, HADOOP);
@@ -78,7 +82,7 @@ public final class GatewayFiles {
             }
             return;
         }
-        FileStatus status = hdfs.getFileStatus(file);
+        FileStatus status = status(file);
         long tailBytes = status.getLen() % status.getBlockSize();
         var tail = new FileBackedOutputStream(TAIL_BYTES_IN_MEMORY);
         try {
@@ -113,7 +117,7 @@ public final class GatewayFiles {
     }
 
     public static void copy(Path source, Path target) throws IOException {
-        try (var in = of(source).open(source);
+        try (var in = ask(source, disk -> disk.open(source));
                 var out = create(target)) {
             in.transferTo(out);
             out.hsync();
@@ -176,10 +180,37 @@ public final class GatewayFiles {
     }
 
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {
-        try (var in = of(file).open(file)) {
+        try (var in = ask(file, disk -> disk.open(file))) {
             in.seek(offset);
             return in.readNBytes(maxBytes);
         }
+    }
+
+    public static boolean exists(Path path) throws IOException {
+        return ask(path, disk -> disk.exists(path));
+    }
+
+    public static FileStatus status(Path path) throws IOException {
+        return ask(path, disk -> disk.getFileStatus(path));
+    }
+
+    public static FileStatus[] list(Path folder) throws IOException {
+        return ask(folder, disk -> disk.listStatus(folder));
+    }
+
+    public static FileStatus[] list(Path folder, PathFilter filter) throws IOException {
+        return ask(folder, disk -> disk.listStatus(folder, filter));
+    }
+
+    /** A deletion that finds nothing journals nothing, and so is as much in doubt as a read. */
+    public static void delete(Path path, boolean isRecursive) throws IOException {
+        ask(path, disk -> disk.delete(path, isRecursive));
+    }
+
+    /** The answer has all that any gateway did before, even on another site's HDFS that has a deposed NameNode. */
+    private static <T> T ask(Path path, IOFunction<FileSystem, T> request) throws IOException {
+        FileSystem disk = of(path);
+        return ConfirmedReads.readLatest(disk, path.getParent(), () -> request.apply(disk));
     }
 
     /**

@@ -131,7 +131,7 @@ public final class UserRegistry {
 
     public synchronized User revoke(String name) throws IOException {
         StoredUser old = existing(name);
-        GatewayFiles.of(folder).delete(file(name), false);
+        GatewayFiles.delete(file(name), false);
         deleteLimits(old);
         refresh();
         return old.user();
@@ -183,8 +183,7 @@ public final class UserRegistry {
 
     private static FileStatus[] list(Path parent) throws IOException {
         try {
-            return GatewayFiles.of(parent)
-                    .listStatus(parent, file -> !file.getName().startsWith("."));
+            return GatewayFiles.list(parent, file -> !file.getName().startsWith("."));
         } catch (FileNotFoundException noneYet) {
             return new FileStatus[0];
         }
@@ -208,7 +207,7 @@ public final class UserRegistry {
 
     private void deleteLimits(StoredUser entry) throws IOException {
         for (String limit : List.of(QUERIES, ROWS)) {
-            GatewayFiles.of(folder).delete(limitFile(entry, limit), false);
+            GatewayFiles.delete(limitFile(entry, limit), false);
         }
     }
 

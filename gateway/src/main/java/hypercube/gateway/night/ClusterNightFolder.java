@@ -52,15 +52,14 @@ final class ClusterNightFolder implements NightFolder {
 
     @Override
     public Set<String> resultsAmong(Set<String> names) throws IOException {
-        var disk = GatewayFiles.of(root);
-        Set<String> children = Stream.of(disk.listStatus(root))
+        Set<String> children = Stream.of(GatewayFiles.list(root))
                 .map(child -> child.getPath().getName())
                 .collect(Collectors.toSet());
         Set<String> results = ConcurrentHashMap.newKeySet();
         BackgroundThreads.forEach(List.copyOf(names), LOOKS_AT_ONCE, name -> {
             try {
                 if (children.contains(StringUtils.substringBefore(name, '/'))
-                        && disk.exists(pathOf(name + "/" + REPORT))) {
+                        && GatewayFiles.exists(pathOf(name + "/" + REPORT))) {
                     results.add(name);
                 }
             } catch (IOException | IllegalArgumentException unknown) {

@@ -42,12 +42,12 @@ final class EpochFence {
 
     static EpochFence claim(Path folder) throws IOException {
         var owner = new Path(folder, FOLDER);
-        var disk = GatewayFiles.of(owner);
-        if (!disk.exists(owner)) {
+        if (!GatewayFiles.exists(owner)) {
             createFirstToken(owner);
         }
         for (int tries = 0; tries < MOST_TRIES; tries++) {
-            for (FileStatus held : disk.listStatus(owner, path -> path.getName().matches(PREFIX + "\\d{1,18}-.*"))) {
+            for (FileStatus held :
+                    GatewayFiles.list(owner, path -> path.getName().matches(PREFIX + "\\d{1,18}-.*"))) {
                 var next =
                         tokenIn(owner, Long.parseLong(held.getPath().getName().split("-")[1]) + 1);
                 try {
@@ -55,8 +55,8 @@ final class EpochFence {
                 } catch (FileNotFoundException | NoSuchFileException anotherWasFaster) {
                     continue;
                 }
-                for (FileStatus abandoned : disk.listStatus(next)) {
-                    disk.delete(abandoned.getPath(), true);
+                for (FileStatus abandoned : GatewayFiles.list(next)) {
+                    GatewayFiles.delete(abandoned.getPath(), true);
                 }
                 return new EpochFence(next);
             }
@@ -75,13 +75,15 @@ final class EpochFence {
     /** Readers see the old text or the new one, whole. It fails if the fence has another owner. */
     void replace(Path file, String text) throws IOException {
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
-        var disk = GatewayFiles.of(file);
         try {
             GatewayFiles.write(draft, text.getBytes(StandardCharsets.UTF_8));
             moveThroughToken(
-                    draft, file, (passing, target) -> VerifiedRename.rename(disk, passing, target, Rename.OVERWRITE));
+                    draft,
+                    file,
+                    (passing, target) ->
+                            VerifiedRename.rename(GatewayFiles.of(file), passing, target, Rename.OVERWRITE));
         } catch (IOException | RuntimeException failed) {
-            disk.delete(draft, false);
+            GatewayFiles.delete(draft, false);
             throw failed;
         }
         GatewayFiles.syncFolders(file.getParent());
@@ -89,34 +91,32 @@ final class EpochFence {
 
     /** A rename makes no missing folder, so neither step can bring an old token back. */
     private void moveThroughToken(Path source, Path target, ResultPublisher.LastRename lastStep) throws IOException {
-        var disk = GatewayFiles.of(token);
         var passing = new Path(token, UUID.randomUUID().toString());
         try {
             GatewayFiles.rename(source, passing);
             lastStep.rename(passing, target);
         } catch (IOException failed) {
-            if (!disk.exists(token)) {
+            if (!GatewayFiles.exists(token)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "Another gateway has taken the night in %s over."
                                 .formatted(token.getParent().getParent()),
                         failed);
             }
-            disk.delete(passing, true);
+            GatewayFiles.delete(passing, true);
             throw failed;
         }
     }
 
     /** The folder appears with its token in it, so there is never a second. */
     private static void createFirstToken(Path owner) throws IOException {
-        var disk = GatewayFiles.of(owner);
         var draft = new Path(owner.getParent(), FOLDER + "-" + UUID.randomUUID());
-        disk.mkdirs(tokenIn(draft, 0));
+        GatewayFiles.of(owner).mkdirs(tokenIn(draft, 0));
         try {
             GatewayFiles.rename(draft, owner);
         } catch (IOException failed) {
-            disk.delete(draft, true);
-            if (!disk.exists(owner)) {
+            GatewayFiles.delete(draft, true);
+            if (!GatewayFiles.exists(owner)) {
                 throw failed;
             }
         }

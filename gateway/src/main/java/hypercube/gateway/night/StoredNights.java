@@ -27,15 +27,14 @@ record StoredNights(Path root) {
     }
 
     void remove(NightSubmission night) throws IOException {
-        GatewayFiles.of(root).delete(fileOf(night), false);
+        GatewayFiles.delete(fileOf(night), false);
     }
 
     /** @param skipped the places whose nights need not be read */
     List<NightSubmission> allExcept(Collection<String> skipped) throws IOException {
         Set<String> known = skipped.stream().map(StoredNights::hash).collect(Collectors.toSet());
-        var disk = GatewayFiles.of(root);
         var nights = new ArrayList<NightSubmission>();
-        for (FileStatus file : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
+        for (FileStatus file : GatewayFiles.exists(root) ? GatewayFiles.list(root) : new FileStatus[0]) {
             String name = file.getPath().getName();
             if (name.endsWith(".json") && !known.contains(name.split("-")[0])) {
                 try {

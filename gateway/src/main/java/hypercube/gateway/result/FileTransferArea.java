@@ -32,7 +32,7 @@ public record FileTransferArea(Path root) {
 
     public void keep(String user, String id, ResultFiles result) throws IOException {
         for (int i = 0; i < result.parts().size(); i++) {
-            GatewayFiles.of(root).delete(part(user, id, i), false);
+            GatewayFiles.delete(part(user, id, i), false);
             GatewayFiles.rename(result.parts().get(i), part(user, id, i));
         }
     }
@@ -40,7 +40,7 @@ public record FileTransferArea(Path root) {
     /** Deletes, in the background, what a run that failed has written. What stays behind is left to the sweep. */
     public void discard(Path scratch) {
         CompletableFuture.runAsync(
-                () -> Failable.run(() -> GatewayFiles.of(root).delete(scratch, true)),
+                () -> Failable.run(() -> GatewayFiles.delete(scratch, true)),
                 CompletableFuture.delayedExecutor(TASKS_STOP.toMillis(), TimeUnit.MILLISECONDS));
     }
 
@@ -48,8 +48,7 @@ public record FileTransferArea(Path root) {
     public byte[] fetch(String user, String id, int part, long offset) throws IOException {
         try {
             Path file = part(user, id, part);
-            boolean within = offset >= 0
-                    && offset < GatewayFiles.of(root).getFileStatus(file).getLen();
+            boolean within = offset >= 0 && offset < GatewayFiles.status(file).getLen();
             return within ? GatewayFiles.read(file, offset, CHUNK_BYTES) : new byte[0];
         } catch (FileNotFoundException e) {
             throw new CodedException(ErrorCode.FILE_NOT_FOUND, "No part %d is kept of query %s.".formatted(part, id));
@@ -57,7 +56,7 @@ public record FileTransferArea(Path root) {
     }
 
     public void release(String user, String id) throws IOException {
-        GatewayFiles.of(root).delete(folder(user, id), true);
+        GatewayFiles.delete(folder(user, id), true);
     }
 
     /** Begins a file at offset 0, and otherwise adds to its end. */
@@ -67,9 +66,9 @@ public record FileTransferArea(Path root) {
                     ErrorCode.BAD_OPTION, "An upload needs a plain relative name, not '" + name + "'.");
         }
         var file = new Path(root, "upload-" + name);
-        var disk = GatewayFiles.of(root);
-        long length =
-                offset == 0 || !disk.exists(file) ? 0 : disk.getFileStatus(file).getLen();
+        long length = offset == 0 || !GatewayFiles.exists(file)
+                ? 0
+                : GatewayFiles.status(file).getLen();
         if (offset != length) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "%s has %d bytes, so it cannot go on at %d.".formatted(name, length, offset));
@@ -81,7 +80,7 @@ public record FileTransferArea(Path root) {
         } else {
             GatewayFiles.append(file, bytes);
         }
-        return disk.makeQualified(file);
+        return GatewayFiles.of(root).makeQualified(file);
     }
 
     /**
@@ -96,9 +95,7 @@ public record FileTransferArea(Path root) {
         }
         String name = location.substring(start + uploads.length());
         try {
-            return GatewayFiles.of(root)
-                    .getFileStatus(new Path(root + "/upload-" + name))
-                    .isDirectory();
+            return GatewayFiles.status(new Path(root + "/upload-" + name)).isDirectory();
         } catch (FileNotFoundException noSuchName) {
             return StringUtils.containsAny(name, "*?[{");
         } catch (IOException failure) {
@@ -108,22 +105,20 @@ public record FileTransferArea(Path root) {
 
     /** Removes what clients have abandoned: the folders in which nothing has been written for a day. */
     public void sweep() throws IOException {
-        var disk = GatewayFiles.of(root);
-        for (FileStatus entry : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
+        for (FileStatus entry : GatewayFiles.exists(root) ? GatewayFiles.list(root) : new FileStatus[0]) {
             if (entry.getModificationTime() < System.currentTimeMillis() - KEPT.toMillis()
                     && isUnchangedSince(entry, diskMillis() - KEPT.toMillis())) {
-                disk.delete(entry.getPath(), true);
+                GatewayFiles.delete(entry.getPath(), true);
             }
         }
     }
 
     /** The time by the clock that stamps the files, which need not agree with this gateway's. */
     private long diskMillis() throws IOException {
-        var disk = GatewayFiles.of(root);
         var probe = new Path(root, "clock-" + UUID.randomUUID());
-        disk.mkdirs(probe);
-        long millis = disk.getFileStatus(probe).getModificationTime();
-        disk.delete(probe, true);
+        GatewayFiles.of(root).mkdirs(probe);
+        long millis = GatewayFiles.status(probe).getModificationTime();
+        GatewayFiles.delete(probe, true);
         return millis;
     }
 
@@ -132,8 +127,7 @@ public record FileTransferArea(Path root) {
             return false;
         }
         try {
-            for (FileStatus child :
-                    entry.isDirectory() ? GatewayFiles.of(root).listStatus(entry.getPath()) : new FileStatus[0]) {
+            for (FileStatus child : entry.isDirectory() ? GatewayFiles.list(entry.getPath()) : new FileStatus[0]) {
                 if (!isUnchangedSince(child, millis)) {
                     return false;
                 }

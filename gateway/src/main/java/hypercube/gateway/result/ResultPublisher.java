@@ -48,7 +48,7 @@ public final class ResultPublisher implements AutoCloseable {
     }
 
     public ResultPublisher(Path target, LastRename lastRename) throws IOException {
-        if (target.isRoot() || GatewayFiles.of(target).exists(target)) {
+        if (target.isRoot() || GatewayFiles.exists(target)) {
             if (LocationParser.isObjectStore(target)) {
                 new ObjectStoreCommit(target).recover();
             }
@@ -100,8 +100,8 @@ public final class ResultPublisher implements AutoCloseable {
             return;
         }
         try {
-            GatewayFiles.of(drafts).delete(published ? drafts : mine, true);
-            GatewayFiles.of(drafts).delete(drafts, false);
+            GatewayFiles.delete(published ? drafts : mine, true);
+            GatewayFiles.delete(drafts, false);
         } catch (IOException anotherDraftIsThere) {
             // Whoever publishes the target removes what is left.
         }
@@ -110,8 +110,8 @@ public final class ResultPublisher implements AutoCloseable {
     /** @param reportOfTheRun tells which files the draft must have */
     private void publishDraft(String report, JsonNode reportOfTheRun) throws IOException {
         GatewayFiles.write(new Path(draft, REPORT), report.getBytes(StandardCharsets.UTF_8));
-        Map<String, Long> found = Stream.of(GatewayFiles.of(draft)
-                        .listStatus(draft, file -> !file.getName().equals(REPORT)))
+        Map<String, Long> found = Stream.of(
+                        GatewayFiles.list(draft, file -> !file.getName().equals(REPORT)))
                 .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen));
         ResultParts.requireWhole(reportOfTheRun, found);
         if (LocationParser.isObjectStore(target)) {
