@@ -133,7 +133,7 @@ public final class ConfirmedReads {
         }
     }
 
-    /** A user who may write in none of these folders has to believe the NameNode. */
+    /** A user who may write in none of these folders can only ask the NameNodes which of them leads. */
     private static void journalAnywhere(FileSystem system, Path near) throws IOException {
         Stream<Path> upwards = Stream.iterate(near, Objects::nonNull, Path::getParent);
         Stream<Path> usuallyWritable = Stream.of(system.getHomeDirectory(), new Path("/tmp"));
@@ -141,6 +141,9 @@ public final class ConfirmedReads {
             if (journalIn(system, folder)) {
                 return;
             }
+        }
+        if (mayBeStale(system)) {
+            NameNodeStates.requireOneLeader(system);
         }
     }
 

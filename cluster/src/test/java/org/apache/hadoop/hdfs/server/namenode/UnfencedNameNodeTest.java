@@ -8,7 +8,9 @@ import hypercube.store.disk.StoreDisk;
 import hypercube.store.input.FileListing;
 import hypercube.testing.KnownIssue;
 import java.io.IOException;
+import java.security.PrivilegedAction;
 import java.security.PrivilegedExceptionAction;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -61,9 +63,41 @@ class UnfencedNameNodeTest extends NameNodePair {
     }
 
     @Test
-    @KnownIssue(name = "read-only-user-at-deposed-namenode", failsWith = "the new file is listed")
-    void soDoesOneWhoMayWriteNowhere() throws Exception {
+    void oneWhoMayWriteNowhereIsRefusedWhileTwoClaimToLead() throws Exception {
         deposeTheFirstAndMake("/old/new");
+        assertReaderIsRefused("each claim to lead");
+
+        first.getNamesystem().getEditLog().abortCurrentLogSegment();
+        first.transitionToStandby();
+        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
+    }
+
+    @Test
+    void andWhileASuccessorMayBeSilent() throws Exception {
+        deposeTheFirstAndMake("/old/new");
+        ((NameNodeRpcServer) second.getRpcServer()).stop();
+        assertReaderIsRefused("does not tell whether it leads");
+    }
+
+    private void assertReaderIsRefused(String reason) {
+        Configuration settings = beginningAt("first,second");
+        List<PrivilegedAction<Throwable>> reads = List.of(
+                () -> assertThrows(
+                        IOException.class,
+                        () -> StoreDisk.at("hdfs://pair/", settings).list("old")),
+                () -> assertThrows(RuntimeException.class, () -> FileListing.of("hdfs://pair/old/*.csv", settings)));
+        for (PrivilegedAction<Throwable> read : reads) {
+            String refusal =
+                    UserGroupInformation.createRemoteUser("reader").doAs(read).getMessage();
+            assertTrue(refusal.contains(reason), refusal);
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "read-only-user-at-deposed-namenode", failsWith = "the new file is listed")
+    void oneWhoMayWriteNowhereSeesTheWorkOfASuccessorThatHasSteppedDown() throws Exception {
+        deposeTheFirstAndMake("/old/new");
+        second.transitionToStandby();
         assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
     }
 
