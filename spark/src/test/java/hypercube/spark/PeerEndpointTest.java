@@ -8,13 +8,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
+import org.apache.spark.SecurityManager;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.internal.config.package$;
+import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.PeerEndpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
 import scala.concurrent.Future;
 import scala.concurrent.Future$;
 
@@ -22,6 +35,34 @@ import scala.concurrent.Future$;
 @Timeout(120)
 class PeerEndpointTest {
     private static final int REFUSED = 13;
+
+    /** Spark 4.1.3 serves them to anybody who knows their names. */
+    @Test
+    void aDriverServesItsFilesOnlyToAPeerThatHasLoggedIn(@TempDir Path folder) throws Exception {
+        try (SparkSession spark = LocalSpark.start("local[1]", Map.of("spark.authenticate", true))) {
+            SparkEnv driver = spark.sparkContext().env();
+            String url = driver.rpcEnv()
+                    .fileServer()
+                    .addFile(Files.writeString(folder.resolve("added"), "private")
+                            .toFile());
+            assertEquals("private", download(url, driver.conf(), driver.securityManager()));
+
+            SparkConf plain = new SparkConf(false);
+            SecurityManager noSecret = new SecurityManager(plain, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE());
+            String refusal = assertThrows(Exception.class, () -> download(url, plain, noSecret))
+                    .getMessage();
+            assertTrue(refusal.contains("Unauthenticated"), refusal);
+        }
+    }
+
+    private static String download(String url, SparkConf conf, SecurityManager security) throws IOException {
+        RpcEnv peer = RpcEnv.create("peer", "127.0.0.1", 0, conf, security, true);
+        try (InputStream in = Channels.newInputStream(peer.openChannel(url))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } finally {
+            peer.shutdown();
+        }
+    }
 
     @Test
     void answersAndRefusalsComeBackAndAClosedPortIsNamedWithACode() throws Exception {
