@@ -54,6 +54,8 @@ public final class ZooKeeperSettings {
                 // Spark's masters ask for a minute, and have no setting for it.
                 .millis("maxSessionTimeout", spec.patience().dividedBy(2))
                 .set("electionPortBindRetry", 0)
+                // An old disk can make two leaders use the same numbers, so equal numbers do not prove equal data.
+                .set("forceSnapshotSync", true)
                 .set("preAllocSize", 1024)
                 .set("autopurge.purgeInterval", 1)
                 .set("admin.enableServer", false)
