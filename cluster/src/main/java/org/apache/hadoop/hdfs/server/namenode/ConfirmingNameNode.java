@@ -90,6 +90,7 @@ public final class ConfirmingNameNode extends NameNode {
                 var journals = FSNamesystem.getSharedEditsDirs(getConf()).get(0);
                 term = JournalEpochs.termOf(writer, journals, getConf());
                 skipBlockNumbers();
+                ((DamageRecordingRpcServer) getRpcServer()).recordRefusedReports();
             } catch (IOException | RuntimeException failure) {
                 doImmediateShutdown(failure);
             }

@@ -13,12 +13,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.hadoop.ha.HAServiceProtocol;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.protocol.BlockListAsLongs;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocolPB.DatanodeProtocolClientSideTranslatorPB;
 import org.apache.hadoop.hdfs.security.token.block.ExportedBlockKeys;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
@@ -33,6 +37,8 @@ import org.apache.hadoop.hdfs.server.protocol.SlowDiskReports;
 import org.apache.hadoop.hdfs.server.protocol.SlowPeerReports;
 import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.apache.hadoop.hdfs.server.protocol.StorageReport;
+import org.apache.hadoop.hdfs.tools.NNHAServiceTarget;
+import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.util.ExitUtil;
@@ -44,6 +50,30 @@ import org.junit.jupiter.api.function.Executable;
 /** What a NameNode tells DataNodes. */
 @Tag("slow")
 class ConfirmingRpcServerTest extends NameNodePair {
+    @Test
+    void damageThatIsReportedWhileNobodyLeadsReachesTheNextLeader() throws IOException {
+        first.transitionToStandby();
+        DatanodeInfo[] holder = {
+            new DatanodeInfo.DatanodeInfoBuilder()
+                    .setNodeID(new DatanodeID("127.0.0.1", "localhost", "holder", 1, 2, 3, 4))
+                    .build()
+        };
+        LocatedBlock[] report = {new LocatedBlock(new ExtendedBlock("pool", 7), holder)};
+        try (DFSClient reader = new DFSClient(second.getNameNodeAddress(), settings("second"))) {
+            assertRefused(() -> reader.reportBadBlocks(report));
+        }
+
+        HAServiceProtocol controller = new NNHAServiceTarget(settings("second"), "pair", "second")
+                .getProxy(settings("second"), (int) PATIENCE.toMillis());
+        try {
+            controller.transitionToActive(
+                    new HAServiceProtocol.StateChangeRequestInfo(HAServiceProtocol.RequestSource.REQUEST_BY_USER));
+        } finally {
+            RPC.stopProxy(controller);
+        }
+        assertTrue(client.exists("/.damaged-copies/7_holder"), "the report is recorded");
+    }
+
     @Test
     void aRestartedDataNodeDeletesNothingForADeposedNameNode() throws Exception {
         // A NameNode has nothing deleted after a disk's first report.
