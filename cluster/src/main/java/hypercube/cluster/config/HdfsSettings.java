@@ -23,6 +23,11 @@ public final class HdfsSettings {
 
     public static final String STORE = URL + "/hypercube";
 
+    /** In a journal's or a NameNode's environment, what accepted losses have added to the name of the log. */
+    public static final String LOG_SUFFIX_VARIABLE = "HYPERCUBE_EDIT_LOG_SUFFIX";
+
+    private static final String LOG_SUFFIX = "${env." + LOG_SUFFIX_VARIABLE + ":-}";
+
     private static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
 
     /** The class is given by name, since only HDFS's own daemons can load it. */
@@ -104,7 +109,7 @@ public final class HdfsSettings {
     private void nameTheLeaders() {
         nameTheNameNodes(spec, settings);
         var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
-        settings.set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE)
+        settings.set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE + LOG_SUFFIX)
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 .set(StoreDisk.NEVER_STALE_PREFIX + SERVICE, true)
@@ -120,7 +125,7 @@ public final class HdfsSettings {
         var folders = context.folders();
         settings.set("hadoop.tmp.dir", folders.scratch().resolve("tmp"))
                 .set("hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName())
-                .set("dfs.journalnode.edits.dir", folders.of(DaemonRole.JOURNAL))
+                .set("dfs.journalnode.edits.dir", folders.of(DaemonRole.JOURNAL) + "/" + LOG_SUFFIX)
                 .set("dfs.journalnode.rpc-address", context.endpoint(Port.JOURNAL))
                 .set("dfs.journalnode.http-address", context.endpoint(Port.JOURNAL_WEB))
                 .set("dfs.journalnode.http-bind-host", context.machine().address())

@@ -37,10 +37,15 @@ record AcceptedLosses(String machine, Path folder) {
         return Files.exists(file()) ? List.of(HttpRequests.JSON.readValue(file().toFile(), Loss[].class)) : List.of();
     }
 
-    void giveUp(List<String> machines) throws IOException {
-        add(machines.stream()
-                .map(lost -> new Loss(UUID.randomUUID().toString(), lost))
-                .toList());
+    void giveUp(List<String> machines, String id) throws IOException {
+        learn(machines.stream().map(lost -> new Loss(id, lost)).toList(), null);
+    }
+
+    /** For a new file system. */
+    void forget() throws IOException {
+        if (Files.deleteIfExists(file())) {
+            FileSync.one(folder.getParent());
+        }
     }
 
     /** Whether learning of these would set the folder aside. Any thread may ask. */

@@ -2,6 +2,7 @@ package hypercube.cluster.daemon;
 
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.ClusterStatus;
 import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HttpRequests;
 import hypercube.cluster.report.NodeStatusClient;
@@ -29,11 +30,16 @@ public final class DataNodeDaemon implements Daemon {
         this.statusClient = statusClient;
     }
 
+    /** Whether this machine's storage belongs to a file system. */
+    static boolean isFormatted(NodeContext context) {
+        return Files.exists(context.folders().of(DaemonRole.DATANODE).resolve("current"));
+    }
+
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException {
         NotReadyException.unless(
                 statusClient.count(DaemonRole.NAMENODE, health -> health.state() != DaemonHealth.State.WAITING) > 0,
-                "no NameNode runs");
+                isFormatted(context) ? ClusterStatus.BLOCKS_WITHOUT_NAMENODE : "no NameNode runs");
         heardSinceNanos = OptionalLong.empty();
         Files.createDirectories(context.folders().of(DaemonRole.DATANODE));
         return new JvmCommand(context, DaemonRole.DATANODE)

@@ -40,6 +40,8 @@ public final class JournalDaemon implements Daemon {
     private final AcceptedLosses losses;
     private volatile Optional<List<String>> heard = Optional.empty();
     private volatile boolean founding;
+    private volatile String consentId;
+    private LogName name;
     private Process process;
     private JournalRepair repair;
     private List<ReplicaPosition> othersLastTime = List.of();
@@ -65,7 +67,9 @@ public final class JournalDaemon implements Daemon {
     public ProcessBuilder prepare() throws NotReadyException, IOException {
         othersLastTime = List.of();
         boolean throughLeader = false;
-        if (!founding) {
+        if (founding) {
+            losses.forget();
+        } else {
             var others = quorum.others();
             Map<Machine, JournalNews> news = exchangeNews(others);
             // Any majority has a coordinator that knows whether this one was given up.
@@ -73,7 +77,7 @@ public final class JournalDaemon implements Daemon {
             if (!throughLeader) {
                 List<String> givenUp = requireEveryLoad(others, news);
                 quorum.admitWithoutLeader(replica(), others);
-                losses.giveUp(givenUp);
+                losses.giveUp(givenUp, consentId);
             } else if (replica().isEmpty()) {
                 disk.adopt(replicas(others).stream()
                         .findAny()
@@ -85,7 +89,10 @@ public final class JournalDaemon implements Daemon {
         continuity.starting(replica(), throughLeader);
         repair = new JournalRepair(disk);
         repair.setStaleAside();
-        return new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
+        name = new LogName(losses.known());
+        name.linkTo(disk);
+        return name.tell(
+                new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode"));
     }
 
     @Override
@@ -141,7 +148,8 @@ public final class JournalDaemon implements Daemon {
     }
 
     /** The operator lets it start without the coordinators that it waits for. Returns their names. */
-    public List<String> acceptLoss() {
+    public List<String> acceptLoss(String id) {
+        consentId = id;
         List<String> givenUp = missing.acceptLoss();
         if (!givenUp.isEmpty()) {
             System.err.printf("%s the operator gives up whatever only %s recorded%n", Instant.now(), givenUp);
@@ -168,6 +176,7 @@ public final class JournalDaemon implements Daemon {
         if (!process.isAlive()) {
             throw new IOException("it has stopped");
         }
+        stopIfRenamed();
         othersLastTime = replicas(others);
         // The syncer copies only from running journals, and after a cold start a waiting one may have the only copy.
         if (!repair.damaged().isEmpty()
@@ -195,6 +204,16 @@ public final class JournalDaemon implements Daemon {
         return complete
                 ? DaemonHealth.UP
                 : DaemonHealth.of(DaemonHealth.State.MENDING, "copying the segments that it missed");
+    }
+
+    private void stopIfRenamed() throws IOException {
+        List<JournalNews.Loss> later = name.outdatedBy(losses.known());
+        if (!later.isEmpty()) {
+            consentId = later.get(0).id();
+            missing.inheritConsent(later.stream().map(JournalNews.Loss::machine).toList());
+            process.destroyForcibly();
+            throw new IOException("a coordinator was given up, so it is restarted");
+        }
     }
 
     @Override

@@ -65,6 +65,11 @@ final class MissingJournals {
         return givenUp;
     }
 
+    /** The operator gave these up while the journal ran, and the consent serves for the restart that follows. */
+    synchronized void inheritConsent(List<String> machines) {
+        givenUp = machines;
+    }
+
     /** The journal starts. The operator's consent does not extend to a later start. */
     synchronized void endWait() {
         awaited = List.of();

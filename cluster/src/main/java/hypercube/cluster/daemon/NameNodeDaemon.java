@@ -42,7 +42,11 @@ public final class NameNodeDaemon implements Daemon {
     private final AcceptedLosses losses;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
+    private LogName logName;
     private Process process;
+
+    /** Those that it knew when its node started. They are no consent to give up what may have been lost since. */
+    private List<JournalNews.Loss> earlierLosses;
 
     public NameNodeDaemon(NodeContext context, NodeStatusClient statusClient, ClusterFileWatcher latest) {
         this.latest = latest;
@@ -71,12 +75,16 @@ public final class NameNodeDaemon implements Daemon {
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
         drained.reset();
+        if (earlierLosses == null) {
+            earlierLosses = losses.known();
+        }
         int journals = context.spec().with(DaemonRole.JOURNAL).size();
         Map<Machine, DaemonHealth> coordinators = statusClient.health(DaemonRole.JOURNAL);
         long answering =
                 coordinators.values().stream().filter(DaemonHealth::answers).count();
         Map<Machine, JournalNews> news = statusClient.journalNews(List.copyOf(coordinators.keySet()));
-        losses.learnOnceReplaceable(AcceptedLosses.in(news.values()), process, this::anotherLeads);
+        logName = new LogName(AcceptedLosses.in(news.values()));
+        losses.learnOnceReplaceable(logName.losses(), process, this::anotherLeads);
         if (founding) {
             NotReadyException.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
@@ -88,8 +96,6 @@ public final class NameNodeDaemon implements Daemon {
             NotReadyException.unless(
                     !statusClient.haveLeader(DaemonRole.NAMENODE),
                     "its disk is empty, and copying the leader's image has failed; see its log");
-            NotReadyException.unless(
-                    losses.known().isEmpty(), "its disk is empty, and it will take the image of a NameNode that leads");
             throw NotReadyException.emptyDisk();
         }
         NotReadyException.unless(
@@ -112,9 +118,16 @@ public final class NameNodeDaemon implements Daemon {
         return AcceptedLosses.of(context, DaemonRole.JOURNAL).known();
     }
 
+    private List<JournalNews.Loss> latestLosses() throws IOException {
+        List<Machine> coordinators = context.spec().with(DaemonRole.JOURNAL);
+        return coordinators.contains(context.machine())
+                ? lossesKnownToJournal()
+                : AcceptedLosses.in(statusClient.journalNews(coordinators).values());
+    }
+
     private ProcessBuilder start() throws IOException {
         safeMode = new SafeModeTimeout(context);
-        return new JvmCommand(context, DaemonRole.NAMENODE).of(MAIN);
+        return logName.tell(new JvmCommand(context, DaemonRole.NAMENODE).of(MAIN));
     }
 
     /** HDFS's own check of the journals trips over a segment that a crash left open, and the leader's image needs none. */
@@ -144,12 +157,16 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public DaemonHealth examine() throws IOException {
-        List<JournalNews.Loss> accepted = lossesKnownToJournal();
+        List<JournalNews.Loss> accepted = latestLosses();
         if (losses.wouldSetAside(accepted)) {
             process.destroyForcibly();
             throw new IOException("this machine was given up");
         }
         losses.learn(accepted, process);
+        if (!logName.outdatedBy(accepted).isEmpty()) {
+            process.destroyForcibly();
+            throw new IOException("a coordinator was given up, so it is restarted");
+        }
         images.flush();
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
         var folderState = NameFolderState.of(
@@ -171,9 +188,9 @@ public final class NameNodeDaemon implements Daemon {
         if (!leads && !state.equals("standby")) {
             health = DaemonHealth.of(DaemonHealth.State.JOINING, state);
         } else if (!files.path("FSState").asText().equals("Operational")) {
-            safeMode.stillOn(files.path("NumLiveDataNodes").asInt());
-            health = DaemonHealth.of(
-                    DaemonHealth.State.JOINING, "in safe mode until DataNodes have reported all blocks");
+            health = inSafeMode(jmx.read("NameNode", "NameNodeInfo", "Safemode"));
+            safeMode.stillOn(
+                    files.path("NumLiveDataNodes").asInt(), !earlierLosses.containsAll(accepted), System.nanoTime());
         } else if (folderState == NameFolderState.NEEDS_ROOM) {
             health = DaemonHealth.of(
                     DaemonHealth.State.MENDING, "it keeps no image of the file tree until its disk has room");
@@ -197,6 +214,21 @@ public final class NameNodeDaemon implements Daemon {
             }
         }
         return leads ? health.leading() : health;
+    }
+
+    /** @param notice HDFS's own, which alone tells the cause. Its advice to leave safe mode by hand does not apply here */
+    public static DaemonHealth inSafeMode(String notice) {
+        String reason;
+        if (notice.contains("Resources are low")) {
+            reason = "because its disk was too full; it needs room there";
+        } else if (notice.contains("stamps in future")) {
+            reason = "because DataNodes have blocks of loads that its log lacks";
+        } else if (notice.contains("turned on manually")) {
+            reason = "at an operator's request";
+        } else {
+            reason = "until DataNodes have reported all blocks";
+        }
+        return DaemonHealth.of(DaemonHealth.State.JOINING, "in safe mode " + reason);
     }
 
     /**

@@ -9,8 +9,7 @@ public final class NotReadyException extends Exception {
     }
 
     static NotReadyException emptyDisk() {
-        return new NotReadyException("its disk is empty, and no running cluster can fill it."
-                + " If this is a new cluster, run `hypercube cluster format` once");
+        return new NotReadyException("its disk is empty, and it waits for a leader to fill it");
     }
 
     static void unless(boolean condition, String reason) throws NotReadyException {

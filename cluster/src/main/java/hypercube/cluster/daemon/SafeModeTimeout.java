@@ -19,15 +19,18 @@ final class SafeModeTimeout {
         this.context = context;
     }
 
-    /** HDFS does not check here for blocks that are newer than its log, since every NameNode starts as a standby. */
-    void stillOn(int liveDatanodes) throws IOException {
+    /**
+     * @param hasAcceptedLoss whether blocks that are newer than the log may be deleted. A leader that has heard of any
+     *     otherwise stays in safe mode
+     */
+    void stillOn(int liveDatanodes, boolean hasAcceptedLoss, long nowNanos) throws IOException {
         if (liveDatanodes != datanodes || liveDatanodes < 2) {
             datanodes = liveDatanodes;
-            sinceNanos = System.nanoTime();
-        } else if (System.nanoTime() - sinceNanos > context.spec().patience().toNanos()) {
-            sinceNanos = System.nanoTime();
+            sinceNanos = nowNanos;
+        } else if (nowNanos - sinceNanos > context.spec().patience().toNanos()) {
+            sinceNanos = nowNanos;
             try (var hdfs = HdfsSettings.impatientClient(context, "hdfs://" + context.endpoint(Port.NAMENODE))) {
-                hdfs.setSafeMode(SafeModeAction.LEAVE, false);
+                hdfs.setSafeMode(hasAcceptedLoss ? SafeModeAction.FORCE_EXIT : SafeModeAction.LEAVE, false);
             }
         }
     }

@@ -43,7 +43,8 @@ public final class ClusterNode {
         for (var role : spec.rolesOf(context.machine())) {
             daemons.put(
                     role,
-                    new DaemonSupervisor(context, role, daemon(role, context, statusClient, latest, clusterFile)));
+                    new DaemonSupervisor(
+                            context, role, daemon(role, context, statusClient, latest, clusterFile), statusClient));
         }
 
         // Holding the port proves that no other supervisor runs here, so what is left are a dead one's orphans.

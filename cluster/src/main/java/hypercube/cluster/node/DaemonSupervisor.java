@@ -4,11 +4,13 @@ import hypercube.cluster.config.DaemonConfigFolder;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.daemon.CrashLoopDetector;
 import hypercube.cluster.daemon.Daemon;
+import hypercube.cluster.daemon.FixedCoordinators;
 import hypercube.cluster.daemon.LogTailer;
 import hypercube.cluster.daemon.NotReadyException;
 import hypercube.cluster.daemon.UnregisteredException;
 import hypercube.cluster.report.CrashLoop;
 import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.spec.DaemonRole;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -32,6 +34,7 @@ final class DaemonSupervisor implements Runnable {
     private final NodeContext context;
     private final DaemonRole role;
     private final Daemon daemon;
+    private final NodeStatusClient statusClient;
     private final Duration pollInterval;
     private final Duration patience;
     private final CrashLoopDetector deaths;
@@ -39,8 +42,10 @@ final class DaemonSupervisor implements Runnable {
             DaemonHealth.of(DaemonHealth.State.WAITING, "its supervisor has just started");
     private final AtomicLong failedStarts = new AtomicLong();
     private boolean hasServed;
+    private boolean hasEverServed;
 
-    DaemonSupervisor(NodeContext context, DaemonRole role, Daemon daemon) {
+    DaemonSupervisor(NodeContext context, DaemonRole role, Daemon daemon, NodeStatusClient statusClient) {
+        this.statusClient = statusClient;
         this.context = context;
         this.role = role;
         this.daemon = daemon;
@@ -94,6 +99,9 @@ final class DaemonSupervisor implements Runnable {
 
     /** Returns when the daemon and its children are gone, and says whether it ever answered. */
     private boolean runOnce() throws NotReadyException, IOException, InterruptedException {
+        if (!hasEverServed) {
+            FixedCoordinators.requireAgreement(context, statusClient::fixedCoordinators);
+        }
         var launch = daemon.prepare();
         new DaemonConfigFolder(context, role).write();
         var log = LogTailer.fromEnd(context.folders().log(role));
@@ -128,6 +136,7 @@ final class DaemonSupervisor implements Runnable {
                 silentNanos = 0;
                 if (health.serves()) {
                     hasServed = true;
+                    hasEverServed = true;
                     failedStarts.set(0);
                     deaths.served(Duration.ofMillis(pauseMillis));
                 }

@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.daemon.FixedCoordinators;
 import hypercube.cluster.daemon.GatewayDaemon;
 import hypercube.cluster.daemon.JournalDaemon;
 import hypercube.cluster.daemon.MasterDaemon;
@@ -82,6 +83,7 @@ final class NodeStatusServer {
     void start() {
         answer("GET", "report", this::report);
         answer("POST", "found", this::found);
+        answer("GET", "coordinators", () -> FixedCoordinators.of(context));
         var spec = context.spec();
         var hostProbe = new HostProbe(spec.port(Port.NODE), spec.patience().dividedBy(5));
         answer("GET", "silence/", name -> hostProbe.isSilent(spec.machine(name).address()));
@@ -98,7 +100,7 @@ final class NodeStatusServer {
                 answer("GET", "segments", journal::segments);
                 answer("GET", "continuous", journal::isContinuous);
                 answer("GET", "news", () -> journal.news().orElse(null));
-                answer("POST", "accept-loss", journal::acceptLoss);
+                answer("POST", "accept-loss/", journal::acceptLoss);
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof NameNodeDaemon namenode) {

@@ -6,14 +6,20 @@ import hypercube.cluster.spec.Machine;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Who is up and who leads. {@code reports} lacks the machines of which nothing is known. */
 public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) {
+    /** Why a DataNode waits that has been part of a file system. */
+    public static final String BLOCKS_WITHOUT_NAMENODE = "it keeps its blocks until a NameNode runs";
+
+    private static final String COMMAND = "`hypercube cluster ";
     private static final DaemonHealth UNKNOWN =
             DaemonHealth.of(DaemonHealth.State.SILENT, "its supervisor does not answer");
     private static final int MOST_PROBLEMS_SHOWN = 12;
@@ -53,6 +59,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         return this;
     }
 
+    /** Those that name a command come first, since the others may only follow from them. */
     public List<String> problems() {
         var problems = new ArrayList<String>();
         for (var machine : spec.machines()) {
@@ -79,7 +86,20 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         if (problems.isEmpty() && !spec.draining().isEmpty() && !leaderHasDrained()) {
             problems.add("the blocks of " + spec.draining() + " have yet to be copied to other machines");
         }
+        if (looksNew()) {
+            problems.add("no coordinator has a file system. If this is a new cluster, run " + COMMAND + "format` once");
+        }
+        problems.sort(Comparator.comparing(problem -> !problem.contains(COMMAND)));
         return problems;
+    }
+
+    /** One empty disk proves nothing, and a machine that does not answer may have the data. */
+    private boolean looksNew() {
+        Predicate<DaemonHealth> waits = health -> health.state() == DaemonHealth.State.WAITING;
+        return Stream.of(DaemonRole.JOURNAL, DaemonRole.NAMENODE)
+                        .allMatch(role -> count(role, waits) == spec.with(role).size())
+                && reports.values().stream().noneMatch(NodeReport::formatted)
+                && count(DaemonRole.DATANODE, health -> health.detail().equals(BLOCKS_WITHOUT_NAMENODE)) == 0;
     }
 
     private boolean leaderHasDrained() {

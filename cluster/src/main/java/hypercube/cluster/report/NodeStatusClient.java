@@ -76,6 +76,11 @@ public final class NodeStatusClient {
         return ask(coordinators, "GET", "news", JournalNews.class, none);
     }
 
+    /** The coordinators that each machine is bound to. The text is empty if it is not bound, or of an earlier build. */
+    public Map<Machine, String> fixedCoordinators(List<Machine> machines) {
+        return ask(machines, "GET", "coordinators", String.class, Optional.of(""));
+    }
+
     /** Whether a NameNode that answers has an image of the file tree from which it may start. */
     public boolean haveImage() {
         return ask(spec.with(DaemonRole.NAMENODE), "GET", "has-image", Boolean.class)
@@ -85,7 +90,8 @@ public final class NodeStatusClient {
     /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
     public List<String> acceptLoss() {
         List<Machine> coordinators = spec.with(DaemonRole.JOURNAL);
-        Map<Machine, String[]> answers = ask(coordinators, "POST", "accept-loss", String[].class);
+        String command = "accept-loss/" + JournalNews.Loss.newId();
+        Map<Machine, String[]> answers = ask(coordinators, "POST", command, String[].class);
         List<String> givenUp =
                 answers.values().stream().flatMap(Arrays::stream).distinct().toList();
         List<String> unheard = coordinators.stream()

@@ -20,16 +20,16 @@ class AcceptedLossesTest {
     @Test
     void aMachineSetsItsFolderAsideOnceForEachTimeThatItWasGivenUp() throws IOException {
         AcceptedLosses survivor = journalOf("a");
-        survivor.giveUp(List.of("c"));
+        survivor.giveUp(List.of("c"), "1");
         assertFalse(keepsItsFolder("c", survivor));
         assertTrue(keepsItsFolder("c", survivor));
-        survivor.giveUp(List.of("c"));
+        survivor.giveUp(List.of("c"), "2");
         assertFalse(keepsItsFolder("c", survivor));
     }
 
     @Test
     void anotherKeepsItsFolderAndPassesTheLossOn() throws IOException {
-        journalOf("a").giveUp(List.of("c"));
+        journalOf("a").giveUp(List.of("c"), "1");
         assertTrue(keepsItsFolder("b", journalOf("a")));
         assertFalse(keepsItsFolder("c", journalOf("b")));
     }
@@ -37,7 +37,7 @@ class AcceptedLossesTest {
     @Test
     void aMachineThatReturnsEmptyKeepsWhatItGetsAfterwards() throws IOException {
         AcceptedLosses survivor = journalOf("a");
-        survivor.giveUp(List.of("c"));
+        survivor.giveUp(List.of("c"), "1");
         new AcceptedLosses("c", disks.resolve("c/journal")).learn(survivor.known(), null);
         assertEquals(survivor.known(), journalOf("c").known());
         assertTrue(keepsItsFolder("c", survivor));

@@ -8,11 +8,14 @@ import hypercube.cluster.config.InstalledBuild;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
 import hypercube.core.error.CodedException;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,13 +36,24 @@ class FixedCoordinatorsTest {
     }
 
     @Test
-    @KnownIssue(name = "wrong-file-promotes-worker", failsWith = "but they are c, d, b")
-    void aWorkerWithoutStorageTakesTheRightFileAfterAWrongOne() throws IOException {
-        var worker = machineB("a, c, d, b");
+    void aWorkerWithoutStorageStartsNothingUnderAWrongFileAndThenTakesTheRightOne() throws Exception {
+        NodeContext worker = machineB("a, c, d, b");
+        NodeContext coordinator = new NodeContext(worker.spec(), worker.spec().machine("c"), worker.build());
+        Function<List<Machine>, Map<Machine, String>> ask =
+                any -> Map.of(coordinator.machine(), assertDoesNotThrow(() -> FixedCoordinators.of(coordinator)));
+        NodeContext promoted = machineB("c, d, b");
         FixedCoordinators.require(worker);
-        FixedCoordinators.require(machineB("c, d, b"));
-        format();
-        assertDoesNotThrow(() -> FixedCoordinators.require(worker));
+        FixedCoordinators.require(promoted);
+        FixedCoordinators.requireAgreement(promoted, ask);
+
+        JournalDirectory.of(coordinator).adopt("clusterID=x");
+        String reason = assertThrows(NotReadyException.class, () -> FixedCoordinators.requireAgreement(promoted, ask))
+                .getMessage();
+        assertTrue(reason.contains("c knows them as a, c, d"), reason);
+        assertThrows(NotReadyException.class, () -> FixedCoordinators.requireAgreement(promoted, any -> Map.of()));
+
+        FixedCoordinators.require(worker);
+        FixedCoordinators.requireAgreement(worker, ask);
     }
 
     @Test

@@ -46,6 +46,14 @@ class MissingJournalsTest {
     }
 
     @Test
+    void aJournalThatRanThroughALossNeedsNoSecondConsent() {
+        missing.inheritConsent(List.of("c"));
+        assertTrue(starts(WITHOUT_C));
+        missing.endWait();
+        assertFalse(starts(WITHOUT_C));
+    }
+
+    @Test
     void consentCoversNeitherAnotherCoordinatorNorOneThatHasBeenBack() {
         assertFalse(starts(WITHOUT_C));
         missing.acceptLoss();

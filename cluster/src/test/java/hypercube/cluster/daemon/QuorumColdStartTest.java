@@ -126,6 +126,15 @@ class QuorumColdStartTest {
     }
 
     @Test
+    void anEmptyDiskBesideFullOnesDoesNotSuggestFormatting() {
+        NotReadyException waiting = assertThrows(
+                NotReadyException.class,
+                () -> new QuorumColdStart(3, GRACE, false)
+                        .admit(member("a", EMPTY), List.of(member("b", 5), member("c", 5)), Map.of(), 0));
+        assertFalse(waiting.getMessage().contains("format"), waiting::getMessage);
+    }
+
+    @Test
     void aMajorityWaitsForTheAbsentButNotForEver() {
         assertEquals(GRACE.toSeconds(), startsAfter(member("a", 5), member("b", 5)));
         assertEquals(-1, startsAfter(member("a", 5)));

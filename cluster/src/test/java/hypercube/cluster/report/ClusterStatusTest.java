@@ -62,6 +62,48 @@ class ClusterStatusTest {
         assertFalse(status.whole());
     }
 
+    @Test
+    void formattingIsSuggestedOnlyIfEveryCoordinatorIsHereAndNoMachineHasData() {
+        assertTrue(allWaiting().firstProblems().contains("cluster format"));
+
+        ClusterStatus oneAway = allWaiting();
+        oneAway.reports().remove(spec.machine("m3"));
+        ClusterStatus oneFormatted = allWaiting();
+        oneFormatted
+                .reports()
+                .compute(
+                        spec.machine("m3"),
+                        (any, empty) -> new NodeReport(empty.daemons(), List.of(), List.of(), true));
+        ClusterStatus withBlocks = allWaiting();
+        waits(withBlocks, "m4", DaemonRole.DATANODE, ClusterStatus.BLOCKS_WITHOUT_NAMENODE);
+        for (ClusterStatus status : List.of(oneAway, oneFormatted, withBlocks)) {
+            assertFalse(status.problems().toString().contains("format"), status::text);
+        }
+    }
+
+    @Test
+    void whatTheOperatorMustDoIsNotHiddenByWhatFollowsFromIt() {
+        ClusterStatus status = allWaiting();
+        waits(status, "m3", DaemonRole.JOURNAL, "run `hypercube cluster accept-loss`");
+        assertTrue(status.text().contains("accept-loss"), status::text);
+        assertTrue(status.firstProblems().contains("accept-loss"), status::firstProblems);
+    }
+
+    private ClusterStatus allWaiting() {
+        ClusterStatus status = statusOf(spec.machines());
+        status.reports().replaceAll((any, report) -> new NodeReport(report.daemons(), List.of(), List.of(), false));
+        spec.machines()
+                .forEach(machine -> spec.rolesOf(machine).forEach(role -> waits(status, machine.name(), role, "")));
+        return status;
+    }
+
+    private void waits(ClusterStatus status, String machine, DaemonRole role, String reason) {
+        status.reports()
+                .get(spec.machine(machine))
+                .daemons()
+                .put(role, DaemonHealth.of(DaemonHealth.State.WAITING, reason));
+    }
+
     private static void countOn(int datanodes, ClusterStatus status) {
         var leader = DaemonHealth.of(DaemonHealth.State.UP, HeardDataNodes.counted(datanodes))
                 .leading();

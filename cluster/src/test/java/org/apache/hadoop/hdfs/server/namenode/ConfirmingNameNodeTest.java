@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.cluster.daemon.NameNodeDaemon;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -30,6 +31,16 @@ import org.junit.jupiter.api.Test;
 /** What a NameNode tells its clients. */
 @Tag("slow")
 class ConfirmingNameNodeTest extends NameNodePair {
+    @Test
+    void theSupervisorTellsTheCauseOfASafeMode() throws IOException {
+        FSNamesystem files = first.getNamesystem();
+        for (boolean isFull : new boolean[] {true, false}) {
+            files.enterSafeMode(isFull);
+            String told = NameNodeDaemon.inSafeMode(files.getSafemode()).detail();
+            assertTrue(told.contains(isFull ? "its disk" : "operator"), told);
+        }
+    }
+
     @Test
     void aLeaderGivesNoBlockANumberThatALostPartOfTheLogMayHaveUsed() throws IOException {
         long lastOfTheLostPart = lastBlockNumber(first) + 100;
