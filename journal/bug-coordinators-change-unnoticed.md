@@ -7,7 +7,7 @@
 **Cause.** Nothing on a machine recorded who the coordinators were.
 
 **Fix.** Each machine records their names in `data/NAME/coordinators`. Once it has a journal or stores blocks, it refuses to start with a file that names others, or these in another order.
-At first only coordinators did so. A tester who read the fix had a wrong file promote a worker, which then refused the right one. A worker without storage can still be so promoted, and its refusal says what to delete.
+At first only coordinators did so. A tester who read the fix had a wrong file promote a worker, which then refused the right one. A worker without storage needed [another fix](bug-wrong-file-promotes-worker.md).
 
 **Test.** `FixedCoordinatorsTest`.
 

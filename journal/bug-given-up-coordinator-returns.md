@@ -25,4 +25,4 @@ Two wrong pieces of advice are gone as well, since consent now has consequences.
 The cut link and the empty survivor were not run on a real cluster.
 
 **Cost.** One more request between coordinators at each look at a journal, and one more journalled change at a takeover. The folders that are set aside stay until the operator deletes them.
-Block numbers are fresh only if the new leader's clock is later than the lost leader's was at its takeover. Losses that an earlier build accepted have no record. A machine that kept running [is stopped a moment late](hdfs-bugs-left-open.md).
+Block numbers are fresh only if the new leader's clock is later than the lost leader's was at its takeover. Losses that an earlier build accepted have no record. A machine that kept running needed [a fix of its own](bug-given-up-coordinator-keeps-running.md).

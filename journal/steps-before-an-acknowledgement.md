@@ -61,7 +61,7 @@ No step above calls ZooKeeper. It only elects. We followed one of its writes thr
 | A leader is elected | Both epochs are written to a file that is synced and renamed. The folder is not synced |
 | A member joins | Before it acknowledges the leader, `Learner.syncWithLeader` syncs the snapshot or the committed changes that it was sent. Ours first empties its folder, so it gets a snapshot |
 | A member takes its first snapshot, or a periodic one | Nothing is synced. With a log and no readable snapshot, `FileTxnSnapLog.restore` refuses to start, and `ZooKeeperDaemon` then empties the folder |
-| A member has an empty or old disk at a cold start | It votes all the same, so ZooKeeper can forget what it acknowledged. It [may also use an epoch twice](hdfs-bugs-left-open.md#from-reading-and-not-reproduced) |
+| A member has an empty or old disk at a cold start | It votes all the same, so ZooKeeper can forget what it acknowledged. It [may also use an epoch twice](bug-zookeepers-keep-different-data.md) |
 
 So nothing that we acknowledge may rest on it.
 
@@ -74,7 +74,7 @@ So nothing that we acknowledge may rest on it.
 ## What this rests on
 
 - HDFS does not sync the folder above a new folder of blocks or a new segment of the log, nor the rename that saves a journal's promise of an epoch. It relies on the file system to save those with the next sync, as ext4 does under `faults/run`.
-- HDFS's refusal to leave safe mode over blocks that are newer than its log never applies here. It counts them only in a NameNode that is not a standby, and each starts as one.
+- HDFS's refusal to leave safe mode over blocks that are newer than its log applies only [by chance](bug-accepted-loss-stays-in-safe-mode.md). It counts them only in a NameNode that is not a standby, and each starts as one.
   So if a cold start loses the end of the log, the blocks that it named are deleted.
 - A journal starts a new segment every minute, and keeps up to 10,000. Keeping fewer would shorten an empty journal's return, but a NameNode with an old image needs them all, so we left that.
 - A journal that runs but stays behind asks for a new segment each time that its supervisor looks. That costs segments, and loses nothing.
