@@ -56,7 +56,10 @@ class StaleGatewayReadsTest {
         settings.set(MiniDFSCluster.HDFS_MINIDFS_BASEDIR, folder.toString());
         settings.set("dfs.journalnode.http-bind-host", "127.0.0.1");
         settings.setBoolean("dfs.journalnode.enable.sync", false);
-        journals = new MiniJournalCluster.Builder(settings).numJournalNodes(1).build();
+        journals = new MiniJournalCluster.Builder(settings)
+                .baseDir(folder.toString())
+                .numJournalNodes(1)
+                .build();
         settings.set(
                 "dfs.namenode.shared.edits.dir",
                 journals.getQuorumJournalURI("log").toString());
