@@ -2,21 +2,28 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.SparkException;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import org.apache.spark.sql.hypercube.UnreachableStorePlugin;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Tag;
@@ -34,38 +41,88 @@ class UnreadableInputTest {
 
     /** Spark chooses where each attempt runs, so one good outcome could be luck. */
     @Test
-    @KnownIssue(name = "cut-link-holds-query", failsWith = NO_TAKEOVER)
     void itsCellIsJoinedByTheOthersEveryTime(@TempDir Path folder) throws Exception {
-        for (int run = 0; run < 4; run++) {
-            assertTheOthersJoinItsCell(
-                    Files.createTempDirectory(folder, "signals").toFile());
+        Map<String, Object> settings = Map.ofEntries(
+                Map.entry("spark.hypercube.workers", EXECUTORS),
+                Map.entry("spark.plugins", UnreachableStorePlugin.class.getName()),
+                Map.entry("spark.hadoop.fs.linked.impl", LinkedStore.class.getName()),
+                Map.entry("spark.hypercube.store", "linked://" + folder));
+        try (var spark = LocalSpark.cluster(EXECUTORS, 1, 1024, settings)) {
+            assertOtherFailuresCostNoExecutor(spark, folder);
+            for (int run = 0; run < 4; run++) {
+                FileUtils.cleanDirectory(folder.toFile());
+                assertTheOthersJoinItsCell(spark, folder.toFile());
+            }
         }
     }
 
-    private static void assertTheOthersJoinItsCell(File signals) throws Exception {
-        try (var spark = LocalSpark.cluster(EXECUTORS, 1, 1024, Map.of("spark.hypercube.workers", EXECUTORS))) {
-            new ExecutorProcesses(spark).awaitGreeted(EXECUTORS);
-            var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-            var rows = context.parallelize(List.of(0, 1, 2), 3).flatMap(split -> {
-                openInput(signals);
-                return LongStream.range(split * SPLIT_ROWS, (split + 1) * SPLIT_ROWS)
-                        .mapToObj(RowFactory::create)
-                        .iterator();
-            });
-            spark.createDataFrame(rows, StructType.fromDDL("id BIGINT")).createOrReplaceTempView("t");
-            UDF1<Long, Boolean> isJoinedThere = any -> cutOffMark(signals).exists();
-            spark.udf().register("is_joined_there", isJoinedThere, DataTypes.BooleanType);
-            var sql = "SELECT count_if(NOT is_joined_there(a.id + b.id)) FROM t a JOIN t b ON b.id = a.id + 1";
+    private static void assertOtherFailuresCostNoExecutor(SparkSession spark, Path signals) throws Exception {
+        new ExecutorProcesses(spark).awaitGreeted(EXECUTORS);
+        var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        var scheduler = new SparkSchedulerState(spark.sparkContext());
+        var original = scheduler.executors();
 
-            Runnable fault = () -> {
-                context.getPersistentRDDs().values().forEach(scanned -> scanned.unpersist(true));
-                assertDoesNotThrow(() -> loseMapOutputs(signals));
-            };
-            var first = assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, fault), NO_TAKEOVER);
+        failToRead(context);
+        assertEquals(original, scheduler.executors(), "A damaged file has cost an executor");
+        Files.createFile(signals.resolve("down"));
+        failToRead(context);
+        assertEquals(original, scheduler.executors(), "An outage of the store has cost an executor");
+    }
 
-            assertTrue(new File(signals, "struck").exists(), () -> "The fault did not strike: " + first);
-            assertEquals(new Answer(List.of("29999")), first.outcome().answer(), NO_TAKEOVER);
-            assertDoesNotThrow(() -> first.assertKept(), NO_TAKEOVER + " within the estimate");
+    private static void assertTheOthersJoinItsCell(SparkSession spark, File signals) throws Exception {
+        new ExecutorProcesses(spark).awaitGreeted(EXECUTORS);
+        var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        var scheduler = new SparkSchedulerState(spark.sparkContext());
+        var rows = context.parallelize(List.of(0, 1, 2), 3).flatMap(split -> {
+            openInput(signals);
+            return LongStream.range(split * SPLIT_ROWS, (split + 1) * SPLIT_ROWS)
+                    .mapToObj(RowFactory::create)
+                    .iterator();
+        });
+        spark.createDataFrame(rows, StructType.fromDDL("id BIGINT")).createOrReplaceTempView("t");
+        UDF1<Long, Boolean> isJoinedThere = any -> cutOffMark(signals).exists();
+        spark.udf().register("is_joined_there", isJoinedThere, DataTypes.BooleanType);
+        var sql = "SELECT count_if(NOT is_joined_there(a.id + b.id)) FROM t a JOIN t b ON b.id = a.id + 1";
+
+        Runnable fault = () -> {
+            context.getPersistentRDDs().values().forEach(scanned -> scanned.unpersist(true));
+            assertDoesNotThrow(() -> loseMapOutputs(signals));
+        };
+        var first = assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, fault), NO_TAKEOVER);
+
+        assertTrue(new File(signals, "struck").exists(), () -> "The fault did not strike: " + first);
+        assertEquals(new Answer(List.of("29999")), first.outcome().answer(), NO_TAKEOVER);
+        assertDoesNotThrow(() -> first.assertKept(), NO_TAKEOVER + " within the estimate");
+
+        assertEquals(EXECUTORS - 1, scheduler.executors().size());
+        FileUtils.listFiles(signals, new String[] {"cut"}, false).forEach(File::delete);
+        Eventually.holds(
+                "it is replaced once its link is back",
+                () -> scheduler.executors().size() == EXECUTORS);
+    }
+
+    private static void failToRead(JavaSparkContext context) {
+        assertThrows(
+                SparkException.class,
+                () -> context.parallelize(List.of(0), 1).foreach(any -> {
+                    throw new IOException("The file cannot be read");
+                }));
+    }
+
+    /** The folder of the signals, as a store that the executor with the mark cannot reach. */
+    public static final class LinkedStore extends RawLocalFileSystem {
+        @Override
+        public URI getUri() {
+            return URI.create("linked:///");
+        }
+
+        @Override
+        public FileStatus getFileStatus(org.apache.hadoop.fs.Path store) throws IOException {
+            var signals = pathToFile(store);
+            if (cutOffMark(signals).exists() || new File(signals, "down").exists()) {
+                throw new IOException("The NameNode does not answer");
+            }
+            return super.getFileStatus(store);
         }
     }
 

@@ -22,6 +22,7 @@ import org.apache.spark.sql.hypercube.AbandonedSpillsPlugin;
 import org.apache.spark.sql.hypercube.CheckedLz4Codec;
 import org.apache.spark.sql.hypercube.CheckedShuffles;
 import org.apache.spark.sql.hypercube.DamagedBlocksPlugin;
+import org.apache.spark.sql.hypercube.UnreachableStorePlugin;
 import org.apache.spark.unsafe.Platform;
 
 /** Makes a Spark driver ours, in the embedded mode and in a gateway alike. What is already set stays, but for the serializer. */
@@ -89,6 +90,7 @@ public final class DriverSettings {
                         ",",
                         GreedyTaskPlugin.class.getName(),
                         DamagedBlocksPlugin.class.getName(),
+                        UnreachableStorePlugin.class.getName(),
                         AbandonedSpillsPlugin.class.getName(),
                         conf.get("spark.plugins", "")));
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)

@@ -12,6 +12,12 @@ private[spark] object TaskPlacement {
     case tasks: TaskSchedulerImpl => Option(tasks.taskIdToTaskSetManager.get(task)).filterNot(_.isZombie)
   }
 
+  def runsATaskWith(scheduler: TaskScheduler, property: String, value: String): Boolean = scheduler match {
+    case all: TaskSchedulerImpl =>
+      all.taskIdToTaskSetManager.values.stream
+        .anyMatch(tasks => Option(tasks.taskSet.properties).exists(_.getProperty(property) == value))
+  }
+
   /** How often the task has been tried before. The caller holds the scheduler's lock. */
   def attemptOf(tasks: TaskSetManager, task: Long): Int = tasks.taskInfos.get(task).fold(0)(_.attemptNumber)
 

@@ -19,7 +19,7 @@ import org.apache.spark.util.Utils
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
 final class SparkSchedulerState(context: SparkContext) {
   def executors: Set[String] = context.schedulerBackend match {
-    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet -- FailingDisks.withdrawn(context)
+    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet -- WithdrawnExecutors.of(context)
     case _ => Set(SparkContext.DRIVER_IDENTIFIER)
   }
 
@@ -28,6 +28,9 @@ final class SparkSchedulerState(context: SparkContext) {
   def runningTasks: Int = context.taskScheduler match {
     case scheduler: TaskSchedulerImpl => scheduler.synchronized(scheduler.taskIdToExecutorId.size)
   }
+
+  def runsATaskWith(property: String, value: String): Boolean =
+    TaskPlacement.runsATaskWith(context.taskScheduler, property, value)
 
   /** Whether tasks have taken all of the executor's slots. */
   def isFull(executor: String): Boolean = context.schedulerBackend match {
@@ -48,7 +51,11 @@ final class SparkSchedulerState(context: SparkContext) {
    *
    * @param instead where the task may run again, although its input is elsewhere
    */
-  def holdBack(task: Long, instead: Set[String]): Unit = {
+  def holdBack(task: Long, instead: Set[String]): Unit =
+    holdBackUntil(CompletableFuture.completedFuture(()), task, instead)
+
+  /** The same, and also until what the task needs is ready. That must not fail. */
+  def holdBackUntil(ready: CompletableFuture[Unit], task: Long, instead: Set[String]): Unit = {
     val scheduler = context.taskScheduler
     def release(tasks: TaskSetManager, pen: Option[Pool], polls: Int): Unit = SparkSchedulerState.soon { () =>
       if (polls > 0) release(tasks, pen, if (TaskPlacement.hasEnded(scheduler, tasks, task)) 0 else polls - 1)
@@ -73,7 +80,7 @@ final class SparkSchedulerState(context: SparkContext) {
           held.addSchedulable(tasks)
           held
         }
-        release(tasks, pen, SparkSchedulerState.MaxPolls)
+        ready.thenRun(() => release(tasks, pen, SparkSchedulerState.MaxPolls))
       }
     }
   }
