@@ -69,7 +69,7 @@ first and the third column of stages are theirs alone. In the last run no query 
 - A query with a stage is told a bound. Some of those had an exact estimate when their inlined copies fitted one cell.
 - A stage that makes no choice is stored on two executors like any other. If both are lost at once, its temporary table has it computed again from its lineage, in a job of its own.
   The tasks that wait for the table may hold every slot, so that is given up after five times the stage's first duration, or a minute. `ChangingExecutorsTest` kills every executor under a trace. Giving up has no test.
-  A task that reads the stored rows directly still fails, which is the known issue `stage-not-computed-again`. Before stages, such groups were always computed again.
+  A task that reads the stored rows directly failed, until [that was mended](bug-stage-not-computed-again.md). Before stages, such groups were always computed again.
 - A stage's rows are stored and then laid out, which is two copies where a bitmap over the layout might do. A sum of decimals that is wider than a word is stored as bytes, and no bound can read it.
 - A stage that reads another is thinned only through that one.
 - `QueryOwner` holds a statement's blocks and its estimate. A query that keeps Spark's plan has no root operator, so its stages and broadcasts still each ask for the estimate before they move rows.

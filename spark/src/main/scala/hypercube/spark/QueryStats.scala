@@ -10,7 +10,15 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report._
 import hypercube.spark.driver.{JoinProgress, LayoutBudget, QueryListener, ReductionProgress, RowLimit}
-import hypercube.spark.estimate.{FetchReason, OtherRows, QueryLedger, RowEstimate, ShuffleReads, StatementLedger}
+import hypercube.spark.estimate.{
+  FetchReason,
+  MostCopies,
+  OtherRows,
+  QueryLedger,
+  RowEstimate,
+  ShuffleReads,
+  StatementLedger
+}
 import hypercube.spark.scope.ScratchLease
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
@@ -139,7 +147,11 @@ final class QueryStats private[spark] (
 
     override def hasEstimate: Boolean = statement.exists(_.isTold)
 
+    override private[spark] def boundCopies: Option[MostCopies] = statement.flatMap(_.boundCopies)
+
     override private[spark] def grant(rows: Long, reason: FetchReason): Boolean = otherRows.grant(rows, reason, terms)
+
+    override private[spark] def setAside(rows: Long): Boolean = terms.forall(otherRows.setAside(rows, _))
 
     override def moved(rows: Long): Unit = otherRows.add(rows)
 

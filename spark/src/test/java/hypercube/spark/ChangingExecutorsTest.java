@@ -513,13 +513,14 @@ class ChangingExecutorsTest {
     }
 
     /** Every executor dies once the last frontier has been laid out, and with them both copies of each frontier. */
-    @Test
-    void aTracesStagesAreComputedAgainWhenAllTheirCopiesAreLost() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", " UNION ALL SELECT src, dst FROM two"})
+    void aTracesStagesAreComputedAgainWhenAllTheirCopiesAreLost(String directReader) {
         spark.conf().set("spark.hypercube.eager", true);
         var sql = """
             WITH one AS (SELECT src, dst, min(day) AS day FROM hops WHERE id % 50 = 0 GROUP BY 1, 2),
             two AS (SELECT f.src, h.dst, min(h.day) AS day FROM one f JOIN hops h ON h.src = f.dst AND h.day > f.day GROUP BY 1, 2)
-            SELECT f.src, h.id FROM two f JOIN hops h ON h.src = f.dst AND h.day > f.day""";
+            SELECT f.src, h.id FROM two f JOIN hops h ON h.src = f.dst AND h.day > f.day""" + directReader;
         var calm = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         assertEquals(2, ComputedTablesTest.tablesIn(calm.report().estimate()));
 
@@ -530,6 +531,9 @@ class ChangingExecutorsTest {
             }
         })) {
             assertEquals(calm.answer().sorted(), Answer.of(spark.sql(sql)).sorted());
+            var report = watch.report();
+            assertTrue(report.shuffledRows() + report.otherRows()
+                    <= 1.5 * report.estimate().rows());
         }
         assertEquals(EXECUTORS, killed.get());
     }
@@ -645,10 +649,6 @@ class ChangingExecutorsTest {
 
     /** Kills executors, or asks for more, and waits until there are so many. */
     private void keepExecutors(int count) {
-        var context = spark.sparkContext();
-        context.requestTotalExecutors(count, 0, Map$.MODULE$.empty());
-        executors.ids().stream().sorted().skip(count).forEach(executors::kill);
-        assertDoesNotThrow(() ->
-                Eventually.holds("there are " + count, () -> executors.ids().size() == count));
+        executors.keep(count);
     }
 }

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.driver.DriverRuntime;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -65,7 +64,6 @@ class ComputedTablesTest {
     }
 
     @Test
-    @KnownIssue(name = "recomputable-rows-fail-query", failsWith = "Every copy was lost")
     void theFirstRowsByAUniqueKeyAreComputedAgain() {
         assertOutlivesBothCopies(RING_OF_THE_FIRST);
     }
@@ -117,7 +115,6 @@ class ComputedTablesTest {
     }
 
     @Test
-    @KnownIssue(name = "stage-not-computed-again", failsWith = "Every copy was lost")
     void soIsOneThatIsReadWithoutAJoin() {
         spark.conf().set("spark.hypercube.eager", true);
         assertOutlivesBothCopies(TRACE);

@@ -1,5 +1,7 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import hypercube.spark.driver.DriverRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** The executors of a {@linkplain LocalSpark#cluster local cluster}. Its master replaces one that dies. */
@@ -20,6 +23,13 @@ public record ExecutorProcesses(SparkSession cluster) {
     void awaitGreeted(int count) throws Exception {
         var runtime = DriverRuntime.of(cluster.sparkContext());
         Eventually.holds("all have come", () -> runtime.greetExecutors().size() == count && ids().size() == count);
+    }
+
+    /** Returns once there are so many. */
+    void keep(int count) {
+        cluster.sparkContext().requestTotalExecutors(count, 0, Map$.MODULE$.empty());
+        ids().stream().sorted().skip(count).forEach(this::kill);
+        assertDoesNotThrow(() -> Eventually.holds("there are " + count, () -> ids().size() == count));
     }
 
     /** Returns whether it was alive, once it is dead. */

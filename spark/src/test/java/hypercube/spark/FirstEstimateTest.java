@@ -17,6 +17,7 @@ import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -45,13 +46,32 @@ class FirstEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "grown-cluster-exhausts-bound", failsWith = "since the cluster has grown")
     void aQueryKeepsToItsBoundAlthoughTheClusterGrows() {
         spark.conf().set("spark.hypercube.workers", 1);
         var sql =
                 "SELECT count(*) FROM (SELECT DISTINCT src, dst FROM t) a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
         assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 216)))
                 .assertKept();
+    }
+
+    @Test
+    @KnownIssue(name = "grown-cluster-exhausts-bound", failsWith = "since the cluster has grown")
+    void soDoesOneThatBroadcasts() throws Exception {
+        int grown = 5;
+        try (var cluster = LocalSpark.cluster(grown, 1, 512, Map.of())) {
+            var executors = new ExecutorProcesses(cluster);
+            executors.awaitGreeted(grown);
+            executors.keep(1);
+            Eventually.holds(
+                    "the scheduler knows",
+                    () -> new SparkSchedulerState(cluster.sparkContext())
+                                    .executors()
+                                    .size()
+                            == 1);
+            var sql = "SELECT max(b.id) FROM range(100000) a LEFT JOIN range(1000) b ON b.id = a.id";
+            assertDoesNotThrow(() -> FirstEstimate.of(cluster, sql, () -> executors.keep(grown)))
+                    .assertKept();
+        }
     }
 
     @Test
@@ -401,18 +421,6 @@ class FirstEstimateTest {
             assertThrows(Exception.class, query::collectAsList);
         }
         assertEquals(List.of(), told);
-    }
-
-    /** The second block is planned for more workers than the bound reckoned with, as if the cluster had grown. */
-    @Test
-    void aStepThatWouldPassTheBoundIsRefused() {
-        spark.conf().set("spark.hypercube.workers", 1);
-        var sql =
-                "SELECT count(*) FROM (SELECT DISTINCT src, dst FROM t) a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
-        var failure = assertThrows(
-                Exception.class,
-                () -> FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 216)));
-        assertTrue(failure.getMessage().contains("SLACK_EXHAUSTED"), failure::toString);
     }
 
     private void assertKeptInABatch(String sql) {

@@ -9,18 +9,26 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.spark.batch.SurvivorRdd;
+import hypercube.spark.driver.DriverRuntime;
 import hypercube.spark.driver.JoinRdd;
+import hypercube.spark.driver.RequestHandler;
 import hypercube.spark.executor.DriverRequest;
+import hypercube.spark.executor.ExecutorRuntime;
 import hypercube.spark.executor.MapOutputLocations;
 import hypercube.spark.executor.RemapCommand;
 import hypercube.spark.executor.SurvivorLocation;
 import hypercube.spark.fuzz.Snapshots;
+import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ref.Reference;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.Lineage;
@@ -229,6 +237,111 @@ class RepeatedLossesTest {
             var coded = ExceptionUtils.throwableOfType(failure, CodedException.class);
             assertEquals(ErrorCode.WORKERS_LOST, coded == null ? null : coded.code(), failure::getMessage);
         }
+    }
+
+    /** The numbers are the same in each computation, but nothing in the plan says so. */
+    @Test
+    void storedRowsAreComputedAgainForAsLongAsTheEstimateAllows() {
+        var sql = "SELECT * FROM (SELECT row_number() OVER (PARTITION BY src ORDER BY id) AS place FROM t) n"
+                + " JOIN t ON t.id = n.place";
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var joined = spark.sql(sql);
+            joined.collect();
+            long told = watch.report().estimate().rows();
+            ReplicatedRdd<?> stored =
+                    find(ReplicatedRdd.class, joined.queryExecution().toRdd());
+            Executable survivesALoss = () -> {
+                spark.sparkContext().unpersistRDD(stored.id(), true);
+                stored.count();
+            };
+
+            long before = watch.report().otherRows();
+            assertDoesNotThrow(survivesALoss);
+            assertEquals(before + stored.rows(), watch.report().otherRows(), "The shuffle was fetched again");
+            var failure = assertThrows(Exception.class, () -> {
+                for (int loss = 0; loss < MANY; loss++) survivesALoss.execute();
+            });
+            assertTrue(failure.getMessage().contains("over 1.5 times its estimate"), failure::getMessage);
+            assertTrue(watch.report().shuffledRows() + watch.report().otherRows() <= 1.5 * told);
+        }
+    }
+
+    @Test
+    void storedRowsThatComeOutDifferentlyAreNeverRead() {
+        var chosen = "(SELECT id, java_method('java.lang.System', 'nanoTime') AS chosen FROM t)";
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var joined = spark.sql("SELECT * FROM " + chosen + " n JOIN t ON t.src = n.id");
+            ReplicatedRdd<?> stored =
+                    find(ReplicatedRdd.class, joined.queryExecution().toRdd());
+            spark.sparkContext().unpersistRDD(stored.id(), true);
+
+            for (int reader = 0; reader < 2; reader++) {
+                var failure = assertThrows(Exception.class, stored::count);
+                assertTrue(failure.getMessage().contains("Every copy was lost"), failure::getMessage);
+            }
+        }
+    }
+
+    @Test
+    void tasksThatWaitForALostStagesTableLeaveItASlot() {
+        spark.conf().set("spark.hypercube.eager", true);
+        var sql = "SELECT a.id, b.id FROM (SELECT * FROM t ORDER BY id LIMIT 20) a JOIN t b ON b.src = a.dst";
+        Hypercube.expect(spark.sql(sql));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var joined = spark.sql(sql);
+            joined.collect();
+            RDD<?> survivors = find(SurvivorRdd.class, joined.queryExecution().toRdd());
+            var slots = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                    .parallelize(Collections.nCopies(MANY, 0), MANY);
+            var readers = survivors.toJavaRDD().cartesian(slots);
+            long expected = readers.count();
+
+            spark.sparkContext()
+                    .unpersistRDD(ReplicatedRdd.under(survivors).head().id(), true);
+            BatchLayouts.lose(spark);
+
+            assertEquals(expected, readers.count());
+        }
+    }
+
+    /** Mending it moves only the lost shards, and here none. */
+    @Test
+    void aQueryOutlivesManyLossesThatLeaveTheShards() throws Exception {
+        Hypercube.expect(spark.sql(PAIRS));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var service = find(
+                            SurvivorRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
+                    .service();
+            var locate = new DriverRequest.LocateSurvivors(0);
+            for (int loss = 0; loss < 5; loss++) {
+                BatchLayouts.of(spark).ready().get().halt("A link was cut");
+                Eventually.holds("they are found", () -> ((Option<?>) service.answer(locate)).isDefined());
+            }
+            assertTrue(watch.report().layoutRows()
+                    <= 1.5 * watch.reduction().layout().orElseThrow().rows());
+        }
+    }
+
+    @Test
+    void aBrokenLayoutIsReportedUntilTheDriverKnows() throws Exception {
+        Outcome.inABatch(spark, PAIRS);
+        var generation = BatchLayouts.of(spark).ready().get();
+        var hasStruck = new AtomicBoolean();
+        RequestHandler losesOneReport = request -> {
+            if (!hasStruck.getAndSet(true)) throw new IllegalStateException("The report did not get through");
+            return generation.answer(request);
+        };
+        DriverRuntime.of(spark.sparkContext()).open(generation.id(), losesOneReport);
+
+        ExecutorRuntime.here().layouts().member(generation.id()).exchange().close(new IOException("A link was cut"));
+
+        Eventually.holds("the driver gives the layout up", generation::isLost);
+        assertTrue(hasStruck.get());
+        Reference.reachabilityFence(losesOneReport);
     }
 
     static <T> T find(Class<T> kind, RDD<?> rows) {

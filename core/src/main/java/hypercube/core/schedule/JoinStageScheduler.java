@@ -251,6 +251,11 @@ public final class JoinStageScheduler {
         accounting.renew();
     }
 
+    /** What {@link #dropped} has added to the retry budget since this was last called. The caller answers for it. */
+    public synchronized long takeRenewedRows() {
+        return accounting.takeRenewed();
+    }
+
     /**
      * Commits a partition while its owner is still reading it, so that another reader need not wait for that one, which
      * may be waiting for it in turn. The partition gets the rest of the owner's group, or all that waits if it is the

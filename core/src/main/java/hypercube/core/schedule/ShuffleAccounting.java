@@ -22,6 +22,10 @@ final class ShuffleAccounting {
     private final Map<String, Long> byExecutor = new HashMap<>();
     private long limit;
     private long lendable;
+
+    /** What renewals have added. It is no part of the first query's estimate, so it is not lent to that query. */
+    private long renewed;
+
     private long rows;
     private long bytes;
 
@@ -47,6 +51,7 @@ final class ShuffleAccounting {
         this.estimate = hasFullReserve ? withFullReserve : leastEstimate;
         this.rereadReserve = (long) Math.ceil(rereadRows / PROMISE);
         renew();
+        renewed = 0;
     }
 
     /** The most rows that the plan gives one executor. */
@@ -122,8 +127,16 @@ final class ShuffleAccounting {
 
     /** Restores the whole retry budget, for a run that follows one which failed or was cancelled. */
     void renew() {
+        long before = limit + lendable;
         limit = rows + (long) (PROMISE * estimate);
         lendable = (long) (PROMISE * estimate()) - (long) (PROMISE * estimate);
+        renewed += limit + lendable - before;
+    }
+
+    long takeRenewed() {
+        long taken = renewed;
+        renewed = 0;
+        return taken;
     }
 
     /**
@@ -131,8 +144,9 @@ final class ShuffleAccounting {
      * goes first, and then the limit is lowered by {@code spare} rows at most.
      */
     long lend(long wanted, long spare) {
-        long reserved = Math.min(wanted, lendable);
-        long more = Math.min(wanted - reserved, Math.max(0, spare));
+        long lent = Math.min(wanted, Math.max(0, lendable + Math.max(0, spare) - renewed));
+        long reserved = Math.min(lent, lendable);
+        long more = lent - reserved;
         lendable -= reserved;
         limit -= more;
         return reserved + more;

@@ -1,6 +1,7 @@
 package hypercube.core.tile;
 
 import java.io.Serializable;
+import java.util.stream.IntStream;
 
 /** Rows of one source, by column. A column that nothing needs is null. */
 public final class ColumnarRows implements Serializable {
@@ -48,6 +49,16 @@ public final class ColumnarRows implements Serializable {
 
     public long weight(int row) {
         return weights == null ? 1 : weights[row];
+    }
+
+    /** The sum of the rows' hashes, so it depends neither on their order nor on how they are cut into chunks. */
+    public long digest() {
+        int[] all = IntStream.range(0, columns.length).toArray();
+        long digest = 0;
+        for (int row = 0; row < size; row++) {
+            digest += hash(all, row);
+        }
+        return digest;
     }
 
     /** Depends on the row's values alone, so it is the same on every attempt. */

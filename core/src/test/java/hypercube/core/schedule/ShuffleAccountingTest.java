@@ -34,4 +34,17 @@ class ShuffleAccountingTest {
         assertEquals(PLANNED, accounting.left());
         assertEquals(0, accounting.lend(1, 0));
     }
+
+    /** A stage's round ends before its query does. */
+    @Test
+    void aRoundThatHasEndedLendsOnlyWhatItHadLeft() {
+        var accounting = new ShuffleAccounting(PLANNED, 300, 0, false, 0);
+        accounting.charge("1", PLANNED, 0);
+        assertEquals(100, accounting.lend(100, accounting.left()));
+        accounting.renew();
+
+        assertEquals(PLANNED / 2 - 100, accounting.lend(PLANNED, accounting.left()));
+        assertEquals(PLANNED + 100, accounting.takeRenewed());
+        assertEquals(0, accounting.takeRenewed());
+    }
 }

@@ -12,7 +12,7 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.core.report.LayoutEstimate
 import hypercube.spark.codegen.SessionSettings
-import hypercube.spark.driver.{DriverRuntime, LayoutBudget}
+import hypercube.spark.driver.{DriverRuntime, LayoutBudget, LayoutBuilding}
 import hypercube.spark.recognise.{PlanEquivalence, TableSnapshot}
 import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -30,6 +30,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
   private val id = runtime.scheduler.newShuffleId()
   private var buildings = 0
+  private var lastBuilding, nextBuilding = new LayoutBuilding(definition.movedRows)
   private val brokenInARow = new AtomicInteger
 
   /** How many there are, by the number of buildings when they began. */
@@ -63,7 +64,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   /** As [[ready]], for a query that is to use it. */
   def readyWithin(budget: LayoutBudget): Option[LayoutGeneration] =
-    synchronized(ready.filter(_ => budget.admits(id, buildings)).tapEach(_ => startReviews()).headOption)
+    synchronized(ready.filter(_ => budget.admits(id, lastBuilding, 0)).tapEach(_ => startReviews()).headOption)
 
   def tellTo(budget: LayoutBudget): Unit = budget.tell(id, definition.estimate)
 
@@ -83,8 +84,8 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
    * Starts to build it if need be. It fails if the query's budget is used up, or if the building breaks off, which the budget
    * pays for. Tries that move no row are free, and several are made.
    */
-  def generation(budget: LayoutBudget): CompletableFuture[LayoutGeneration] = synchronized {
-    if (budget.admits(id, if (isGone) buildings + 1 else buildings)) {
+  def generation(budget: LayoutBudget, appendedRows: Long = 0): CompletableFuture[LayoutGeneration] = synchronized {
+    if (budget.admits(id, if (isGone) nextBuilding else lastBuilding, appendedRows)) {
       if (isGone) startBuilding()
       startReviews()
       current.get.whenComplete { (_, failure) =>
@@ -93,7 +94,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
         }
       }
     } else {
-      val reason = "the layout was lost three times, and one more building would move over 1.5 times its estimate"
+      val reason = "the layout was lost too often, and one more building could move over 1.5 times its estimate"
       CompletableFuture.failedFuture(new IllegalStateException(reason))
     }
   }
@@ -160,8 +161,20 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   private def startBuilding(): Unit = {
     estate = current.flatMap(built).orElse(estate)
     val predecessor = estate
+    val building = countBuilding()
+    def generation(): LayoutGeneration = {
+      val built = build(predecessor, ClusterLayout.Tries)
+      building.rows = built.builtRows
+      built
+    }
+    current = Some(CompletableFuture.supplyAsync(() => generation(), ClusterLayout.building))
+  }
+
+  private def countBuilding(): LayoutBuilding = {
     buildings += 1
-    current = Some(CompletableFuture.supplyAsync(() => build(predecessor, ClusterLayout.Tries), ClusterLayout.building))
+    lastBuilding = nextBuilding
+    nextBuilding = new LayoutBuilding(definition.movedRows)
+    lastBuilding
   }
 
   /** A query outside a batch builds nothing, so a layout that has kept most of its executors is mended unasked. */
@@ -206,7 +219,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
         isUsed = current.flatMap(built).contains(serving)
         if (isUsed) {
           replaced ::= buildings -> serving
-          buildings += 1
+          countBuilding().rows = heir.builtRows
           current = Some(CompletableFuture.completedFuture(heir))
         }
       }

@@ -154,11 +154,18 @@ private final class LayoutGeneration(
     CompletableFuture.allOf(replies: _*).thenApply(_ => replies.map(_.join()))
   }
 
+  /** What its building moved. */
+  def builtRows: Long = movedRows
+
   /** Only the first caller gets it. */
   def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)
 
-  /** Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come. */
-  def add(copies: TableCopies, rows: RDD[ColumnarRows]): (Int, CompletableFuture[AddedTable]) = {
+  /**
+   * Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come.
+   *
+   * @param isCharged whether a query has already been charged for the rows
+   */
+  def add(copies: TableCopies, rows: RDD[ColumnarRows], isCharged: Boolean): (Int, CompletableFuture[AddedTable]) = {
     val table = runtime.scheduler.newShuffleId()
     accounted.synchronized(accounted += table)
     val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
@@ -173,7 +180,7 @@ private final class LayoutGeneration(
         summary,
         sample,
         built.map(_.bytes).sum,
-        summary.rows * copies.keys.size,
+        if (isCharged) 0 else summary.rows * copies.keys.size,
         built.map(_.networkBytes).sum,
         copies.table.isComputed)
     }

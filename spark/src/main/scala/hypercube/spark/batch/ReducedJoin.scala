@@ -9,7 +9,7 @@ import hypercube.spark.driver._
 import hypercube.spark.executor.{CellAccount, ExecutorCommand, SingleCellJoin}
 import hypercube.spark.recognise.scans.OpenBlock
 import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
-import hypercube.spark.scope.QueryScope
+import hypercube.spark.scope.{QueryScope, ScratchLease}
 import hypercube.spark.vector.BatchRows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -115,6 +115,9 @@ private[spark] final class SingleCellBlock private[batch] (
     progress.estimated(estimate, Some(ledger))
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
+    val loans = new ScratchLease
+    loans.onRelease(ledger.forgetLoans())
+    scope.root.hold(loans)
     if (mayBeLost || conf.isReadAsRdd) survivors.lease.onRelease {
       runtime.tell(ledger.drop(), ExecutorCommand.Drop(account.ledger))
     }

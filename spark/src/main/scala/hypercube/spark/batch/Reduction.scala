@@ -63,7 +63,8 @@ private final class Reduction(
   }
 
   /** Has the layout built if need be. */
-  def run(budget: LayoutBudget): CompletableFuture[ReductionRun] = attempt(layout.generation(budget))
+  def run(budget: LayoutBudget): CompletableFuture[ReductionRun] =
+    attempt(layout.generation(budget, temporary.filterNot(_.copies.table.isComputed).map(_.movedRows).sum))
 
   def tellTo(budget: LayoutBudget): Unit = layout.tellTo(budget)
 

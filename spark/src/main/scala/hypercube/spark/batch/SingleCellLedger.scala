@@ -33,10 +33,8 @@ private final class SingleCellLedger(
     spared
   }
 
-  override def drop(): Set[String] = {
-    synchronized { lent = 0 }
-    super.drop()
-  }
+  /** The query that has borrowed is over. Until then it may run the cell again, for a stage that it has lost. */
+  def forgetLoans(): Unit = synchronized { lent = 0 }
 
   override def progress: Double = 0
 

@@ -66,6 +66,7 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
 
   override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.LocateSurvivors(atom) => locate().map(locationIn(_, atom))
+    case DriverRequest.AwaitSurvivors(task) => !reduction.temporary.flatMap(_.lineage).exists(_.displaces(task))
     case DriverRequest.SurvivorsUnreadable(survivors, executor, reason) =>
       for (run <- ended if run.generation.id == survivors.generation && run.id == survivors.reduction) {
         run.generation.cutOff(reason, Seq(executor))

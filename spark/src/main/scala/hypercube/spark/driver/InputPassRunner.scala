@@ -11,9 +11,10 @@ import scala.util.Try
 import hypercube.core.query.JoinQuery
 import hypercube.core.stats.{AtomSketch, InputScanner, KeyFilter, StatisticsRequest}
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.QueryStatsRegistry
 import hypercube.spark.codegen.{InputEvaluationException, SessionSettings}
 import hypercube.spark.executor._
-import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
+import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability, StageLineage}
 import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
@@ -202,7 +203,9 @@ private final class InputPassRunner(
     if (Repeatability.isPlain(source.plan) && !runsUsersCode)
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
-      new OpenedSource(ReplicatedRdd.of(limit.chargedForStoring(scan), scope.onDiscard)(_.size), InputCaching.BySpark)
+      val stored = ReplicatedRdd.of(limit.chargedForStoring(scan), scope.onDiscard)(_.size)
+      for (query <- QueryStatsRegistry.current(session)) StageLineage.of(stored, scan, scope, query.listener)(_ => ())
+      new OpenedSource(stored, InputCaching.BySpark)
     } else {
       val kept = checked.persist(StorageLevel.MEMORY_AND_DISK)
       // Computing another block's output again would shuffle that block's rows again.

@@ -5,6 +5,7 @@ import hypercube.spark.executor.{JoinTask, JoinTaskDescriptor}
 import org.apache.spark.{NarrowDependency, Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.hypercube.Lineage
 
 /**
  * The join's output, as an RDD. A partition has no fixed rows: its task asks the driver for slices to join.
@@ -25,7 +26,12 @@ private final class JoinRdd(
     JoinTask.rows(descriptor, firstParent[ColumnarRows], partition.index, task)
 }
 
-private object JoinRdd {
+private[spark] object JoinRdd {
+
+  /** What the joins below have added to their retry budgets by ending. A query that runs them again must pay for it. */
+  def takeRenewedRows(rows: RDD[_]): Long =
+    Lineage.of(rows).collect { case join: JoinRdd => join.handler.takeRenewedRows() }.sum
+
   private final case class JoinPartition(index: Int) extends Partition
 
   /**

@@ -1,8 +1,10 @@
 package hypercube.spark.driver
 
+import java.util.OptionalInt
+
 import scala.concurrent.duration._
 
-import hypercube.core.plan.{GridPlan, GridPlanner}
+import hypercube.core.plan.{ClusterCapacity, GridPlan, GridPlanner}
 import hypercube.core.report.JoinEstimate
 import hypercube.core.schedule.{JoinStageScheduler, RoundLease}
 import hypercube.core.shuffle.TileSchema
@@ -113,14 +115,35 @@ private[spark] final class MultiwayJoinExecution(
 
   /** Waits until the round may map. In a batch, it is planned again if a machine has come or gone meanwhile. */
   private def inTurn(round: RoundLease, listener: QueryListener): PlannedJoin = {
-    awaitGrant(planned, round, listener)
+    val first = withinBound(planned, listener)
+    awaitGrant(first, round, listener)
     val capacity = room.capacity
-    if (!conf.isInBatch || planned.plan.isEmpty || capacity.machines == planned.capacity.machines) planned
+    if (!conf.isInBatch || planned.plan.isEmpty || capacity.machines == planned.capacity.machines) first
     else {
-      val again = PlannedJoin.of(block, reduced, statistics, capacity, conf)
+      val again = withinBound(PlannedJoin.of(block, reduced, statistics, capacity, conf), listener)
       awaitGrant(again, round, listener)
       again
     }
+  }
+
+  /**
+   * The cluster may have grown since the query was told its bound. If a dry run shows that the larger grid copies rows more
+   * often than the bound allows, the block gets the largest grid that was reckoned with.
+   */
+  private def withinBound(planned: PlannedJoin, listener: QueryListener): PlannedJoin = {
+    val smaller = for {
+      plan <- planned.plan
+      most <- listener.boundCopies if plan.grid.cells.size > most.cells
+      mapped = inputs.run(mapPass(plan, dryRun = true)).get
+      rows = room.place(plan, mapped, planned.capacity, survivors, () => false).estimatedRows
+      if rows > most.ofAGrid * mapped.totals.rows.values.sum
+    } yield {
+      val now = planned.capacity
+      val capacity =
+        new ClusterCapacity(OptionalInt.of(most.cells), now.machines, now.cores, now.memoryBytes, now.queries)
+      PlannedJoin.of(block, reduced, statistics, capacity, conf)
+    }
+    smaller.getOrElse(planned)
   }
 
   /**

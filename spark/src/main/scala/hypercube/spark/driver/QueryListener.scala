@@ -1,6 +1,6 @@
 package hypercube.spark.driver
 
-import hypercube.spark.estimate.FetchReason
+import hypercube.spark.estimate.{FetchReason, MostCopies}
 import hypercube.spark.scope.ScratchLease
 import org.apache.spark.sql.classic.SparkSession
 
@@ -46,8 +46,14 @@ trait QueryListener {
   /** Whether the statement that this thread works for has told its estimate. One without a join has none. */
   def hasEstimate: Boolean
 
+  /** The copies that this thread's statement has reckoned with, if its estimate is a bound. */
+  private[spark] def boundCopies: Option[MostCopies]
+
   /** Counts rows that are about to move outside the cube, unless they would pass 1.5 times the estimate. */
   private[spark] def grant(otherRows: Long, reason: FetchReason): Boolean
+
+  /** Keeps so many rows for blocks that run again, which count them as they move. False if they cannot be afforded. */
+  private[spark] def setAside(blockRows: Long): Boolean
 
   /** Counts rows that moved outside the cube without a grant. A negative number takes back a part of a grant. */
   def moved(otherRows: Long): Unit

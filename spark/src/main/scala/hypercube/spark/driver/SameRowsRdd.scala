@@ -24,9 +24,8 @@ private final class SameRowsRdd private (
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
     var rows, digest = 0L
     firstParent[ColumnarRows].iterator(partition, task).tapEach { chunk =>
-      val columns = chunk.columns.indices.toArray
       rows += chunk.size
-      for (row <- 0 until chunk.size) digest += chunk.hash(columns, row)
+      digest += chunk.digest
     } ++ {
       if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition.index, rows, digest))) {
         throw new CodedException(

@@ -117,6 +117,8 @@ private final class TaskRequestHandler(
     }
   }
 
+  def takeRenewedRows(): Long = joinScheduler.takeRenewedRows()
+
   private def refuse(reason: String): FailureReply = FailureReply(
     failure.getOrElse(MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
 

@@ -6,8 +6,8 @@ import hypercube.core.plan.GridPlanner
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import org.apache.spark.sql.classic.SparkSession
 
-/** How often a broadcast and a grid may move one row. */
-private[spark] final case class MostCopies(ofABroadcast: Int, ofAGrid: Int) {
+/** How often a broadcast and a grid may move one row, and the most cells of that grid. */
+private[spark] final case class MostCopies(ofABroadcast: Int, ofAGrid: Int, cells: Int) {
   def exceed(other: MostCopies): Boolean = ofABroadcast > other.ofABroadcast || ofAGrid > other.ofAGrid
 }
 
@@ -27,6 +27,7 @@ private[spark] object MostCopies {
     val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(machines).max(1))
     MostCopies(
       BroadcastExecution.copies(runtime, machines).max(workers.fold(0)(_ + 1)),
-      if (runtime.context.isLocal) cells else 2 * cells)
+      if (runtime.context.isLocal) cells else 2 * cells,
+      cells)
   }
 }

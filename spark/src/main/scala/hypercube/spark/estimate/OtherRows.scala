@@ -65,6 +65,13 @@ private[spark] final class OtherRows {
     isGranted
   }
 
+  /** Gives so many rows of what is left to the blocks, if it returns true. */
+  def setAside(rows: Long, terms: OtherRows.Terms): Boolean = synchronized {
+    val isCovered = rows == 0 || covers(rows, isWithinTwoFetches = false, terms)
+    if (isCovered) borrowed -= rows
+    isCovered
+  }
+
   private def covers(rows: Long, isWithinTwoFetches: Boolean, terms: OtherRows.Terms): Boolean = {
     def lacking = counted + rows - (1.5 * terms.estimatedRows).floor.toLong - borrowed
     isWithinTwoFetches || {

@@ -63,6 +63,9 @@ private[spark] final class StatementLedger {
   /** Notes the cluster that the bound holds for. */
   def reckonsWith(copies: MostCopies): Unit = reckoned = Some(copies)
 
+  /** None until a bound has been told. */
+  def boundCopies: Option[MostCopies] = reckoned.filter(_ => synchronized(bound.isDefined))
+
   def follow(round: JoinProgress): Unit = synchronized(rounds :+= round)
 
   /** One of Spark's joins is about to read so many rows of this exchange. */

@@ -82,9 +82,8 @@ private final class ExecutorLayouts(
         runtime.peers.send(_, generation, _)
       )
       members(generation) = member
-      member.exchange.broken.whenCompleteAsync(
-        (_, failure) => if (!member.hasEnded) reportBroken(generation, member, failure),
-        runtime.waitingThreads)
+      member.exchange.broken
+        .whenCompleteAsync((_, failure) => reportBroken(generation, member, failure), runtime.waitingThreads)
       Future.unit
     case LayoutCommand.TryLinks => members(generation).tryLinks().asScala
     case build: LayoutCommand.Build => members(generation).build(build, predecessorOf(generation)).asScala
@@ -97,10 +96,12 @@ private final class ExecutorLayouts(
     case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).release(release))
-    case LayoutCommand.Pack(set, shard) => Future(runtime.survivors.pack(set, Array(shard)))(runtime.waitingThreads)
+    case LayoutCommand.Pack(set, shard) =>
+      ExecutorRuntime.alwaysCompleting(runtime.survivors.pack(set, Array(shard)))(runtime.waitingThreads)
     case measure: LayoutCommand.Measure => members(generation).measure(measure).asScala
     case count: LayoutCommand.CountKeys => members(generation).countKeys(count).asScala
-    case LayoutCommand.Degrees(table, copy) => Future(members(generation).degrees(table, copy))(runtime.waitingThreads)
+    case LayoutCommand.Degrees(table, copy) =>
+      ExecutorRuntime.alwaysCompleting(members(generation).degrees(table, copy))(runtime.waitingThreads)
     case LayoutCommand.Halt => Future.successful(members.get(generation).foreach(_.halt()))
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close(members.values)))
   }
@@ -112,9 +113,15 @@ private final class ExecutorLayouts(
 
   private def cutOff(member: LayoutMember): Seq[String] = member.suspect.map(_.executor).toSeq
 
-  /** If this does not get through, the driver has lost this executor, and so knows anyway. */
-  private def reportBroken(generation: Int, member: LayoutMember, failure: Throwable): Unit = Try {
-    val reason = ExceptionUtils.getRootCauseMessage(failure)
-    runtime.ask[Any](generation, DriverRequest.LayoutBroken(reason, cutOff(member)))
+  /** The other members may wait for this one until the driver knows, so the report is repeated until it has been taken. */
+  private def reportBroken(generation: Int, member: LayoutMember, failure: Throwable): Unit = {
+    val report = DriverRequest.LayoutBroken(ExceptionUtils.getRootCauseMessage(failure), cutOff(member))
+    while (!member.hasEnded && (SparkEnv.get eq env) && Try(runtime.ask[Any](generation, report)).isFailure) {
+      Thread.sleep(ExecutorLayouts.ReportPauseMillis)
+    }
   }
+}
+
+private object ExecutorLayouts {
+  private val ReportPauseMillis: Long = 1000
 }

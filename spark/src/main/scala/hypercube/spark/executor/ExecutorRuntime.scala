@@ -171,7 +171,7 @@ object ExecutorRuntime {
     CompletableFuture.supplyAsync(() => new ExecutorRuntime(env), new Thread(_, "hypercube-start").start()).join()
 
   /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
-  private def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
+  private[executor] def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
     try work
     catch { case fatal: Error => throw new IllegalStateException(fatal) }
   }

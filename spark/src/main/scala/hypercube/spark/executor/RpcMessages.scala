@@ -9,6 +9,7 @@ import hypercube.core.layout.KeySelection
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import org.apache.spark.{SparkEnv, TaskContext}
+import org.apache.spark.storage.RDDBlockId
 import org.apache.spark.sql.hypercube.{FreeSpace, ShuffleServer}
 
 /** What a mapper wrote for some splits. Of each run of tiles, a cell takes all or nothing. */
@@ -104,6 +105,12 @@ object DriverRequest {
 
   /** Asks leave to send on the rows that a task has computed. Answered with a failure if they pass the query's limit. */
   final case class ChargeRows(partition: Int, rows: Long) extends DriverRequest
+
+  /** Answered with another block that has the partition's rows, or with None if the task is to give its slot back until one has. */
+  final case class FindStoredRows(task: Long, partition: Int, missed: RDDBlockId) extends DriverRequest
+
+  /** Answered with whether a task that waits for survivors may keep its slot meanwhile. */
+  final case class AwaitSurvivors(task: Long) extends DriverRequest
 
   /** Tells what a partition of an input has given. Answered with whether its first reading gave the same. */
   final case class CompareReading(partition: Int, rows: Long, digest: Long) extends DriverRequest

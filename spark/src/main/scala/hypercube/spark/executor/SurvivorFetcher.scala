@@ -107,9 +107,14 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   }
 
   @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
-    locate().fold(Thread.sleep(SurvivorFetcher.PollMillis))(fetchFrom(_, shards))
+    locate().fold(pause())(fetchFrom(_, shards))
     fetch(shards.filterNot(arrived.contains))
   }
+
+  private def pause(): Unit =
+    if (runtime.ask[Boolean](handler, DriverRequest.AwaitSurvivors(task.taskAttemptId())))
+      Thread.sleep(SurvivorFetcher.PollMillis)
+    else SparkSchedulerState.decline(task)
 
   /** None while the survivors are being computed again. */
   private def locate(): Option[SurvivorLocation] = {

@@ -4,15 +4,13 @@ import java.util.UUID
 import java.util.concurrent.atomic.AtomicBoolean
 import java.util.concurrent.locks.ReentrantLock
 
-import scala.concurrent.duration.Deadline
-
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.driver.{DriverRuntime, QueryListener, SameRowsRdd}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import hypercube.spark.vector.BatchRows
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.expressions.{Expression, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Statistics}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SparkPlan
@@ -30,7 +28,7 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
   private val storing = new ReentrantLock
   @volatile private var stored: Option[ReplicatedRdd[ColumnarRows]] = None
   @volatile private var reduced: Option[(LogicalPlan, (QueryScope, QueryListener) => Unit)] = None
-  @volatile private var repeatable: Option[StageLineage] = None
+  @volatile private var origin: Option[StageLineage] = None
   @volatile private var placed: Option[(Partitioning, Seq[Attribute])] = None
   @volatile private var staysInPlace = false
   private val isClaimed = new AtomicBoolean
@@ -81,41 +79,30 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
     } finally storing.unlock()
   }
 
-  /** Once it has been stored, if computing it again would give the same rows. */
-  private[spark] def lineage: Option[StageLineage] = repeatable
+  /** Once it has been stored. */
+  private[spark] def lineage: Option[StageLineage] = origin
 
   override def toString: String = "computed once"
 
   private def store(scope: QueryScope, listener: QueryListener): ReplicatedRdd[ColumnarRows] = {
-    val (scopes, start) = (QueryScopes.of(session.sparkContext), Deadline.now)
+    def begin(own: QueryScope): Unit = reduced.foreach { case (_, start) => start(own, listener) }
     lazy val executed = physical
     lazy val chunks = BatchRows.chunksOf(executed.execute(), plan.output.map(_.dataType))
-    def compute(own: QueryScope) = {
-      reduced.foreach { case (_, begin) => begin(own, listener) }
+    val first = QueryScopes.of(session.sparkContext).apart { own =>
+      begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
       val charged = listener.limit.chargedForStoring(source.getOrElse(chunks))
-      val rows = ReplicatedRdd.backedBy(source, charged, scope.onDiscard)(_.size)
-      listener.moved(rows.copiedRows)
-      listener.sent(0, rows.copiedBytes)
-      rows
+      ReplicatedRdd.backedBy(source, charged, scope.onDiscard)(_.size)
     }
-    val first = scopes.apart(compute)
+    listener.moved(first.copiedRows)
+    listener.sent(0, first.copiedBytes)
     placed = Option
       .when(reduced.isDefined)(SharedSubplan.stripAQEPlan(executed))
       .map(ran => ran.outputPartitioning -> ran.output)
       .filter(_._1.numPartitions == first.getNumPartitions)
-    repeatable = Option.when(canBeComputedAgain) {
-      new StageLineage(first, Deadline.now - start, scope.root, scopes.forLater(scope)(compute))
-    }
+    origin = Some(StageLineage.of(first, chunks, scope, listener)(begin))
     first
   }
-
-  private def canBeComputedAgain: Boolean =
-    Repeatability
-      .isRepeatable(plan) && plan.collectWithSubqueries { case leaf if leaf.children.isEmpty => leaf }.forall {
-      case _: Materialized | _: LocalRelation => true
-      case leaf => TableSnapshot.of(leaf).nonEmpty
-    } && !Repeatability.runsUsersCode(plan)
 
   /** Whether it only scans, as for a list of VALUES or a small file. */
   private def canBeReadAgain: Boolean =

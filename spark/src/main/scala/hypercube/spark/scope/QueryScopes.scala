@@ -79,11 +79,11 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     }
   }
 
-  /** Gives a function by which another thread does the work later, as [[apart]] would on this one for the whole query. */
-  def forLater[T](query: QueryScope)(work: QueryScope => T): () => T = {
+  /** Gives a function by which another thread does work later, as [[apart]] would on this one for the whole query. */
+  def forLater(query: QueryScope): (QueryScope => Unit) => Unit = {
     val properties = scheduler.localProperties
     properties.setProperty(QueryScopes.Property, query.root.id)
-    () => {
+    work => {
       scheduler.localProperties.stringPropertyNames.forEach(context.setLocalProperty(_, null))
       properties.stringPropertyNames.forEach(name => context.setLocalProperty(name, properties.getProperty(name)))
       apart(work)

@@ -5,6 +5,7 @@ import scala.concurrent.duration._
 import scala.reflect.ClassTag
 
 import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.tile.ColumnarRows
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
@@ -24,7 +25,9 @@ import org.apache.spark.util.RpcUtils
  */
 final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Option[RDD[T]])
     extends RDD[T](owner, Nil) {
-  @transient private var stored: Array[ReplicatedRdd.Stored] = _
+  @transient @volatile private var stored: Array[ReplicatedRdd.Stored] = _
+  @transient private var took: FiniteDuration = _
+  private var replacements: Option[ReplicatedRdd.Replacements] = None
 
   def rows: Long = stored.map(_.rows).sum
 
@@ -41,8 +44,33 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
 
   /** Whether every copy of some partition is gone. */
-  def isLost: Boolean =
-    source.isEmpty && context.env.blockManager.master.getLocations(stored.map[BlockId](_.block)).exists(_.isEmpty)
+  def isLost: Boolean = source.isEmpty && lostPartitions.nonEmpty
+
+  def lostPartitions: Seq[Int] = {
+    val holders = context.env.blockManager.master.getLocations(stored.map[BlockId](_.block))
+    holders.indices.filter(holders(_).isEmpty)
+  }
+
+  def storingTime: FiniteDuration = took
+
+  /** The name under which the partition was last stored. */
+  def blockOf(partition: Int): RDDBlockId = stored(partition).block
+
+  /** What the tasks of these partitions fetched from Spark's shuffles, and their second copies. */
+  def rowsMovedToStore(partitions: Seq[Int]): Long =
+    partitions.map(stored).map(own => own.fetchedRows + (if (context.isLocal) 0 else own.rows)).sum
+
+  /** Must be called before any task reads the rows. */
+  def whenLost(ask: ReplicatedRdd.Replacements): Unit = replacements = Some(ask)
+
+  /** Computes the partitions anew. It throws, and replaces none, unless each has the same rows as before, in any order. */
+  def storeAgain(chunks: RDD[ColumnarRows], partitions: Seq[Int]): Unit = {
+    val again = ReplicatedRdd.storeAll(id, chunks, partitions)(_.size).map(own => own.index -> own).toMap
+    if (again.exists { case (index, own) => own.rows != stored(index).rows || own.digest != stored(index).digest }) {
+      throw new IllegalStateException("A partition gave other rows than at first")
+    }
+    stored = stored.map(first => again.getOrElse(first.index, first))
+  }
 
   /** Whether a lazy checkpoint has yet to read the rows. No job tells of one before it is first used. */
   private def isAwaited: Boolean = context.getPersistentRDDs.values
@@ -57,13 +85,12 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
     val own = partition.asInstanceOf[ReplicatedRdd.Stored]
     def again = source.zip(own.ofSource).map { case (rows, split) => rows.iterator(split, task) }
-    val rows =
-      SparkEnv.get.blockManager.get[T](own.block).map(_.data.asInstanceOf[Iterator[T]]).orElse(again).getOrElse {
-        throw new CodedException(
-          ErrorCode.WORKERS_LOST,
-          "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
+    @tailrec def read(block: RDDBlockId): Iterator[T] =
+      SparkEnv.get.blockManager.get[T](block).map(_.data.asInstanceOf[Iterator[T]]).orElse(again) match {
+        case Some(rows) => rows
+        case None => read(replacements.getOrElse(throw ReplicatedRdd.everyCopyLost).of(own.index, block, task))
       }
-    new InterruptibleIterator(task, rows)
+    new InterruptibleIterator(task, read(own.block))
   }
 }
 
@@ -87,8 +114,21 @@ object ReplicatedRdd extends Logging {
       rows: Long,
       bytes: Long,
       isCopied: Boolean,
+      digest: Long,
+      fetchedRows: Long,
       ofSource: Option[Partition] = None)
       extends Partition
+
+  /** Tells a task where else a partition is. */
+  trait Replacements extends Serializable {
+
+    /** Another block with the same rows. It ends the task if there is none, or none yet. */
+    def of(partition: Int, missed: RDDBlockId, task: TaskContext): RDDBlockId
+  }
+
+  def everyCopyLost: CodedException = new CodedException(
+    ErrorCode.WORKERS_LOST,
+    "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
 
   /** Those that the RDD is computed from. */
   def under(rdd: RDD[_]): Seq[ReplicatedRdd[_]] = Lineage.of(rdd).flatMap {
@@ -113,11 +153,21 @@ object ReplicatedRdd extends Logging {
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
-    replicated.stored = context
-      .runJob(batches, store(id, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _)
+    val start = Deadline.now
+    replicated.stored = storeAll(id, batches, batches.partitions.indices)(rowsIn)
       .map(done => done.copy(ofSource = source.map(_.partitions(done.index))))
+    replicated.took = Deadline.now - start
     if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
+  }
+
+  private def storeAll[T: ClassTag](rdd: Int, batches: RDD[T], partitions: Seq[Int])(
+      rowsIn: T => Int): Array[Stored] = {
+    val context = batches.context
+    context.runJob(
+      batches,
+      store(rdd, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _,
+      partitions)
   }
 
   private def store[T: ClassTag](rdd: Int, twice: Boolean, executors: Set[String], rowsIn: T => Int)(
@@ -125,8 +175,12 @@ object ReplicatedRdd extends Logging {
       batches: Iterator[T]) = {
     val blocks = SparkEnv.get.blockManager
     val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
-    var rows = 0L
-    if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
+    var rows, digest = 0L
+    val counted = batches.tapEach(rows += rowsIn(_)).tapEach {
+      case chunk: ColumnarRows => digest += chunk.digest
+      case _ =>
+    }
+    if (!blocks.putIterator(block, counted, StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
     val bytes = blocks.getStatus(block).fold(0L) { status =>
@@ -134,13 +188,17 @@ object ReplicatedRdd extends Logging {
     }
     val isCopied = twice && copyToPeer(blocks, block, executors)
     val here = blocks.blockManagerId
+    task.taskMetrics().mergeShuffleReadMetrics()
     Stored(
       task.partitionId(),
       block,
       ExecutorCacheTaskLocation(here.host, here.executorId).toString,
       rows,
       bytes,
-      isCopied)
+      isCopied,
+      digest,
+      task.taskMetrics().shuffleReadMetrics.recordsRead
+    )
   }
 
   /**
