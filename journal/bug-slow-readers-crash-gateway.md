@@ -16,10 +16,7 @@ A result that does not fit fails with `LIMIT_REACHED`. Its jobs are cancelled, i
 | Spill to disk | It refuses less, but needs a bound too, on a disk that coordinators share |
 
 **Test.** `test_slow_readers.py`, whose two tests fail without the fix, and `UnreadResultBudgetTest`.
-The first test was wrong while it was expected to fail. Each result was one partition of 100 MB, and the very first of them filled the heap of 600 MB, which the test's executor shares, with no unread result beside it.
-The same rows now come in 20 partitions.
 
 **Cost.** Large results that are read at the same time may be refused although the heap would have held them. A client that has stopped reading keeps its room until Spark drops its execution. One private field of Spark's is set by reflection.
 
-**Not counted.** A partition counts only once it has arrived and those before it have too. Until then only `spark.driver.maxResultSize` and admission bound it. A command's answer is not counted.
-By reading, a client that turns off reattachable execution is sent its rows without flow control, so they wait in the connection's buffers outside the heap, uncounted.
+Large partitions, and clients that cannot reattach, [needed a second fix](bug-large-partition-fills-gateway.md).

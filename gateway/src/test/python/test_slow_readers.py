@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
+import json
 import os
+import shlex
 import time
 from collections.abc import Iterator
 
@@ -14,15 +16,33 @@ from conftest import Gateway, running
 HEAP_MB, RESULT_MB = 600, 100
 
 
+class SmallGateway(Gateway):
+    """As on a cluster, it exits when its heap is full, and its executor is another process, which ends with it."""
+
+    def settings(self) -> str:
+        *options, _, class_path, _, _ = json.loads(os.environ["GATEWAY_COMMAND"])[1:]
+        options = [option for option in options if not option.startswith(("-Xmx", "-Dspark"))]
+        return f"""{super().settings()}
+            spark.master=local-cluster[1,2,2048]
+            spark.executor.memory=2g
+            spark.executor.extraClassPath={class_path}
+            spark.executor.extraJavaOptions={shlex.join(options)}
+            spark.executorEnv._JAVA_OPTIONS=-Xmx2g
+            """
+
+
 @pytest.fixture
-def small_gateway(monkeypatch):
-    """It exits when its heap is full, as on a cluster."""
+def small_gateway(monkeypatch, tmp_path):
+    (tmp_path / "jars").mkdir()
+    monkeypatch.setenv("SPARK_HOME", str(tmp_path))
+    monkeypatch.setenv("SPARK_SCALA_VERSION", "2.13")
     monkeypatch.setitem(os.environ, "_JAVA_OPTIONS", f"-Xmx{HEAP_MB}m -XX:+ExitOnOutOfMemoryError")
-    yield from running(Gateway)
+    yield from running(SmallGateway)
 
 
 @pytest.mark.timeout(300)
-def test_unread_results_of_twice_the_heap_leave_the_gateway_running(small_gateway):
+@pytest.mark.parametrize("partitions", [1, 20])
+def test_unread_results_of_twice_the_heap_leave_the_gateway_running(small_gateway, partitions):
     def first_row(sql):
         spark = small_gateway.connect()
         spark.client.set_retry_policies([])
@@ -32,18 +52,21 @@ def test_unread_results_of_twice_the_heap_leave_the_gateway_running(small_gatewa
 
     unread = []
     for _ in range(2 * HEAP_MB // RESULT_MB):
-        first_row(f"SELECT lpad(id, 1000, 'x') FROM range(0, {RESULT_MB * 1000}, 1, 20)")
+        first_row(f"SELECT lpad(id, 1000, repeat('x', 1000)) FROM range(0, {RESULT_MB * 1000}, 1, {partitions})")
     assert first_row("SELECT 1") == (1,), "the gateway no longer answers"
 
 
 @pytest.mark.timeout(300)
 def test_an_unread_result_is_whole_or_refused_and_reading_it_makes_room(small_gateway: Gateway) -> None:
-    def begin(rows: int) -> Iterator[int]:
+    def begin(rows: int, partitions: int = 50, reattachable: bool = True) -> Iterator[int]:
         """Returns when the gateway has made or refused all of the result, of which at most one row has been read."""
         spark = small_gateway.connect()
         spark.client.set_retry_policies([])
+        if not reattachable:
+            spark.client.disable_reattachable_execute()
         ended = queries_ended()
-        result = spark.sql(f"SELECT lpad(id, 1000, '0') FROM range(0, {rows}, 1, 50)").toLocalIterator()
+        sql = f"SELECT lpad(id, 1000, repeat('0', 1000)) FROM range(0, {rows}, 1, {partitions})"
+        result = spark.sql(sql).toLocalIterator()
         ids = (int(row[0]) for row in result)
         try:
             return itertools.chain([next(ids)], ids)
@@ -56,9 +79,12 @@ def test_an_unread_result_is_whole_or_refused_and_reading_it_makes_room(small_ga
         return sum("shuffled_rows" in record for record in small_gateway.audit())
 
     large = HEAP_MB * 1000 * 2 // 5
-    held = begin(large)
     with pytest.raises(SparkConnectGrpcException, match="LIMIT_REACHED"):
-        list(begin(large))
-    assert list(begin(2000)) == list(range(2000))
-    assert list(held) == list(range(large))
-    assert list(begin(large)) == list(range(large))
+        list(begin(large, partitions=1))
+    for reattachable in (True, False):
+        held = begin(large, reattachable=reattachable)
+        with pytest.raises(SparkConnectGrpcException, match="LIMIT_REACHED"):
+            list(begin(large))
+        assert list(begin(2000)) == list(range(2000))
+        assert list(held) == list(range(large))
+    assert list(begin(RESULT_MB * 1000, partitions=1)) == list(range(RESULT_MB * 1000))

@@ -47,7 +47,7 @@ public final class ConnectExecution {
     }
 
     /**
-     * Completes when Spark has stopped working on a request whose handler has returned, and tells whether it succeeded.
+     * Completes when Spark has stopped working on a request whose handler has responded or returned, and tells whether it succeeded.
      * An execution outlives its handler if the client may reattach, or has left while it cannot be interrupted.
      *
      * @param closedWell whether the handler has ended the call without an error
@@ -56,10 +56,7 @@ public final class ConnectExecution {
         if (!(request instanceof ExecutePlanRequest execution)) {
             return CompletableFuture.completedFuture(closedWell);
         }
-        var key = new ExecuteKey(
-                execution.getUserContext().getUserId(), execution.getSessionId(), execution.getOperationId());
-        Optional<ExecuteHolder> holder = OptionConverters.toJava(
-                SparkConnectService$.MODULE$.executionManager().getExecuteHolder(key));
+        Optional<ExecuteHolder> holder = holderOf(execution);
         Collection<Thread> threads = ThreadUtils.findThreadsByName(THREAD_PREFIX + execution.getOperationId());
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -69,6 +66,18 @@ public final class ConnectExecution {
                             .orElse(closedWell);
                 },
                 WAITERS);
+    }
+
+    /** Whether {@link #limitUnreadRows} has been called for the request. */
+    public static boolean limitsUnreadRows(ExecutePlanRequest execution) {
+        return holderOf(execution).filter(ResponseBuffer::isInstalledIn).isPresent();
+    }
+
+    private static Optional<ExecuteHolder> holderOf(ExecutePlanRequest execution) {
+        var key = new ExecuteKey(
+                execution.getUserContext().getUserId(), execution.getSessionId(), execution.getOperationId());
+        return OptionConverters.toJava(
+                SparkConnectService$.MODULE$.executionManager().getExecuteHolder(key));
     }
 
     public String id() {

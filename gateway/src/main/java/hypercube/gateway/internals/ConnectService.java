@@ -24,6 +24,7 @@ public final class ConnectService {
     }
 
     public static BindableService start(SparkContext spark) {
+        BudgetedResultGetter.install(spark);
         SparkConnectService.start(spark);
         SparkConnectService$.MODULE$.server().shutdownNow();
         return new SparkConnectService(false);

@@ -5,12 +5,14 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.UnreadResultBudget.Unread;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.sql.connect.execution.CachedStreamResponse;
@@ -29,10 +31,22 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     private static final UnreadResultBudget BUDGET =
             new UnreadResultBudget(Runtime.getRuntime().maxMemory());
 
+    /** The default of {@code spark.resultGetter.threads}. */
+    private static final int UNPACKED_AT_ONCE = 4;
+
+    private static final int COPIES_TO_UNPACK = 2;
+
     private final Map<Long, CachedStreamResponse<ExecutePlanResponse>> responses = new HashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final ExecuteHolder holder;
     private final Consumer<CodedException> fail;
+    private final Thread producer = Thread.currentThread();
+
+    // Guarded by BUDGET. A partition is arriving from when its size is known until it has become responses.
+    private final BitSet expectedPartitions = new BitSet();
+    private long arrivingBytes;
+    private long largestPartitionBytes;
+    private boolean isRefused;
 
     private ResponseBuffer(ExecuteHolder holder, Consumer<CodedException> fail) {
         this.holder = holder;
@@ -41,7 +55,7 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
         responses.values().forEach(response -> heldBytes.addAndGet(rowBytes(response)));
     }
 
-    /** Does nothing if the execution already has one. */
+    /** For the execution's own thread. Does nothing if the execution already has one. */
     static void install(ExecuteHolder holder, Consumer<CodedException> fail) {
         synchronized (holder.responseObserver().responseLock()) {
             if (responsesOf(holder) instanceof ResponseBuffer) {
@@ -54,6 +68,14 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
                 throw new IllegalStateException(e);
             }
         }
+    }
+
+    static Optional<ResponseBuffer> ofJob(List<String> tags) {
+        return all().filter(buffer -> tags.contains(buffer.holder.jobTag())).findAny();
+    }
+
+    static boolean isInstalledIn(ExecuteHolder holder) {
+        return responsesOf(holder) instanceof ResponseBuffer;
     }
 
     @Override
@@ -82,31 +104,63 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
         return removed;
     }
 
-    /** Counts the bytes, and tells whether they fit. An execution that Spark has dropped counts no longer. */
-    private boolean charge(long bytes) {
+    /** Counts a partition that is about to be fetched, and tells whether it fits. It needs no lock of Spark's. */
+    boolean expect(int partition, long bytes) {
         synchronized (BUDGET) {
-            heldBytes.addAndGet(bytes);
-            List<Unread> others = new ArrayList<>();
-            for (ExecuteHolder other : CollectionConverters.asJava(
-                    SparkConnectService$.MODULE$.executionManager().listExecuteHolders())) {
-                if (other != holder && responsesOf(other) instanceof ResponseBuffer buffer) {
-                    others.add(buffer.unread());
-                }
+            if (!expectedPartitions.get(partition)) {
+                expectedPartitions.set(partition);
+                arrivingBytes += bytes;
+                largestPartitionBytes = Math.max(largestPartitionBytes, bytes);
             }
-            return BUDGET.admits(unread(), others);
+            return fits();
         }
     }
 
-    /**
-     * The client gets the rows that are already on their way, and then the error. Spark allows no gap among the indexes, so
-     * the later responses stay, without their rows.
-     */
-    private void refuse() {
-        fail.accept(new CodedException(
+    /** Counts a batch of a partition that has arrived, and tells whether it fits. */
+    private boolean charge(long bytes) {
+        synchronized (BUDGET) {
+            heldBytes.addAndGet(bytes);
+            boolean wasExpected = bytes <= arrivingBytes;
+            arrivingBytes = Math.max(0, arrivingBytes - bytes);
+            return wasExpected && !isRefused || fits();
+        }
+    }
+
+    private boolean fits() {
+        List<Unread> others =
+                all().filter(other -> other != this).map(ResponseBuffer::unread).toList();
+        isRefused = isRefused || !BUDGET.admits(unread(), others);
+        return !isRefused;
+    }
+
+    /** An execution that Spark has dropped counts no longer. */
+    private static Stream<ResponseBuffer> all() {
+        return CollectionConverters.asJava(
+                        SparkConnectService$.MODULE$.executionManager().listExecuteHolders())
+                .stream()
+                .map(ResponseBuffer::responsesOf)
+                .filter(ResponseBuffer.class::isInstance)
+                .map(ResponseBuffer.class::cast);
+    }
+
+    /** The client gets the rows that are already on their way, and then the error. A result that is complete stays whole. */
+    CodedException refuse() {
+        var why = new CodedException(
                 ErrorCode.LIMIT_REACHED,
-                ("The gateway has no room for more unread rows: this result has %,d bytes of them, and all clients share a part of a heap of %,d."
-                                + " Try again when other results have been read, or write this one to files with CALL run.")
-                        .formatted(heldBytes.get(), BUDGET.heapBytes())));
+                ("The gateway has no room for more unread rows: all clients share a part of a heap of %,d bytes."
+                                + " Try again when other results have been read, or in smaller partitions, or write this one to files with CALL run.")
+                        .formatted(BUDGET.heapBytes()));
+        synchronized (holder.responseObserver().responseLock()) {
+            fail.accept(why);
+            if (holder.responseObserver().getError().isDefined()) {
+                dropUnsentRows();
+            }
+        }
+        return why;
+    }
+
+    /** Spark allows no gap among the indexes, so the responses stay, without their rows. */
+    private void dropUnsentRows() {
         long lastSent = holder.responseObserver().highestConsumedIndex();
         responses.replaceAll((index, cached) -> {
             if (index <= lastSent) {
@@ -119,7 +173,9 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     }
 
     private Unread unread() {
-        return new Unread(holder.key().userId(), heldBytes.get());
+        long arriving = isRefused || !producer.isAlive() ? 0 : arrivingBytes;
+        long unpacking = Math.min(arriving, UNPACKED_AT_ONCE * largestPartitionBytes);
+        return new Unread(holder.key().userId(), heldBytes.get() + arriving, COPIES_TO_UNPACK * unpacking);
     }
 
     private static long rowBytes(CachedStreamResponse<ExecutePlanResponse> cached) {

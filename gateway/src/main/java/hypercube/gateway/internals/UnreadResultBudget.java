@@ -8,15 +8,19 @@ record UnreadResultBudget(long heapBytes) {
     /** Such an answer may report a change that has been made, so it is never refused. */
     private static final long ALWAYS_KEPT_BYTES = 64 << 10;
 
-    record Unread(String user, long bytes) {}
+    /** @param copiedBytes what Spark needs besides, for a moment, to unpack the partitions that are arriving */
+    record Unread(String user, long bytes, long copiedBytes) {}
 
     /** Whether a result may grow to the given size beside the others. */
     boolean admits(Unread result, List<Unread> others) {
         long othersBytes = sum(others, other -> true);
         boolean isNearlyAlone = othersBytes <= heapBytes / 16;
-        long limitBytes = isNearlyAlone ? heapBytes / 4 * 3 : heapBytes / 4;
+        long allBytes = result.bytes() + othersBytes;
+        long peakBytes = allBytes
+                + result.copiedBytes()
+                + others.stream().mapToLong(Unread::copiedBytes).sum();
         return result.bytes() <= ALWAYS_KEPT_BYTES
-                || result.bytes() + othersBytes <= limitBytes
+                || peakBytes <= heapBytes / 4 * 3 && (isNearlyAlone || allBytes <= heapBytes / 4)
                 || fitsReserve(result, others);
     }
 

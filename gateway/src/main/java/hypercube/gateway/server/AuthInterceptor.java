@@ -203,8 +203,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
      * which waits behind the handler, and so for the query to end.
      */
     private void abandonIfCancelled(ServerCall<?, ?> call, ExecutePlanRequest execution) {
-        if (execution.getRequestOptionsList().stream()
-                .anyMatch(option -> option.getReattachOptions().getReattachable())) {
+        if (isReattachable(execution)) {
             departures.watch(call, sessionOf(execution), execution.getOperationId());
             return;
         }
@@ -214,6 +213,11 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             }
         };
         Context.current().addListener(listener, Runnable::run);
+    }
+
+    static boolean isReattachable(ExecutePlanRequest execution) {
+        return execution.getRequestOptionsList().stream()
+                .anyMatch(option -> option.getReattachOptions().getReattachable());
     }
 
     static ConnectSession sessionOf(Message request) {

@@ -40,6 +40,7 @@ final class ConnectServer {
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addTransportFilter(departures)
                 .addService(ConnectService.start(spark));
+        server.intercept(new FlowControlInterceptor());
         // Spark's failures are kept by a session, whose user is known only after authentication.
         server.intercept(new ErrorCodeInterceptor(spark));
         SessionArtifacts.hideFromOtherJobs(spark);

@@ -20,6 +20,12 @@ class UnreadResultBudgetTest {
     }
 
     @Test
+    void theCopiesOfArrivingPartitionsMustFitTheHeapButNotTheSharedQuarter() {
+        assertFalse(budget.admits(new Unread("ann", 600L << 20, 1200L << 20), List.of()));
+        assertTrue(budget.admits(new Unread("ann", 200L << 20, 400L << 20), List.of(unread("bob", 300))));
+    }
+
+    @Test
     void largeResultsShareOneBound() {
         assertTrue(budget.admits(unread("ann", 200), List.of(unread("bob", 300))));
         assertFalse(budget.admits(unread("ann", 200), nCopies(2, unread("bob", 300))));
@@ -39,10 +45,10 @@ class UnreadResultBudgetTest {
                 .mapToObj(user -> unread("user" + user, 16))
                 .toList();
         assertFalse(budget.admits(unread("ann", 1), many));
-        assertTrue(budget.admits(new Unread("ann", 1000), many));
+        assertTrue(budget.admits(new Unread("ann", 1000, 0), many));
     }
 
     private static Unread unread(String user, long mebibytes) {
-        return new Unread(user, mebibytes << 20);
+        return new Unread(user, mebibytes << 20, 0);
     }
 }
