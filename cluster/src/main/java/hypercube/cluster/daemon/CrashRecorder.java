@@ -5,6 +5,8 @@ import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
 import hypercube.gateway.quarantine.SupervisorReport;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -22,13 +24,19 @@ final class CrashRecorder {
     private final QuarantineFolder folder;
     private final String gateway;
     private final Duration patience;
+    private final Path kernelCounters;
     /** Null once its end has been judged. */
     private Process process;
 
     private long overwhelmedUntilNanos = System.nanoTime();
     private boolean ready;
 
-    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
+    /** As counted when the process was last known to live. */
+    private Optional<String> memoryKillsBefore = Optional.empty();
+
+    /** @param kernelCounters Linux's {@code /proc/vmstat} */
+    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience, Path kernelCounters) {
+        this.kernelCounters = kernelCounters;
         this.folder = folder;
         this.gateway = gateway;
         this.patience = patience;
@@ -43,6 +51,7 @@ final class CrashRecorder {
     synchronized void started(Process process) {
         this.process = process;
         ready = false;
+        memoryKillsBefore = memoryKills();
         overwhelmedUntilNanos = System.nanoTime();
     }
 
@@ -67,6 +76,16 @@ final class CrashRecorder {
 
     synchronized void setReady(boolean now) {
         ready = now;
+    }
+
+    /** To be called before the gateway is asked. Run the result if it answers, since no kill until now was then its own. */
+    Runnable beforeAsking() {
+        Optional<String> kills = memoryKills();
+        return () -> {
+            synchronized (this) {
+                memoryKillsBefore = kills;
+            }
+        };
     }
 
     /** @param fingerprint empty for all entries */
@@ -94,7 +113,7 @@ final class CrashRecorder {
         judgeIfEnded();
         return folder.find(fingerprint)
                 .or(() -> isOverwhelmed() && folder.isRunning(fingerprint)
-                        ? Optional.of(new QuarantineEntry(QuarantineEntry.Verdict.SUSPECT, gateway, OVERWHELMED, 0))
+                        ? Optional.of(new QuarantineEntry(QuarantineEntry.Verdict.SUSPECT, gateway, OVERWHELMED, 0, 0))
                         : Optional.empty());
     }
 
@@ -104,10 +123,21 @@ final class CrashRecorder {
 
     private void judgeIfEnded() {
         if (process != null && !process.isAlive()) {
-            GatewayExitCode.crash(process.exitValue())
+            GatewayExitCode.crash(process.exitValue(), !memoryKills().equals(memoryKillsBefore))
                     .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()))
                     .ifPresent(this::record);
             process = null;
+        }
+    }
+
+    /** The line that counts the processes which the kernel has killed for want of memory, on the machine or in a control group. */
+    private Optional<String> memoryKills() {
+        try {
+            return Files.readAllLines(kernelCounters).stream()
+                    .filter(line -> line.startsWith("oom_kill "))
+                    .findAny();
+        } catch (IOException hidden) {
+            return Optional.empty();
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.FailableSupplier;
 import org.apache.spark.SparkConf;
 import org.slf4j.LoggerFactory;
 
@@ -47,24 +48,26 @@ public final class Quarantine {
     /** The right of one request to run. A crash accuses the request until it has ended. */
     public final class Permit {
         private final String fingerprint;
-        private final boolean trial;
+        private final int held;
+        private final boolean isAccused;
         private final Optional<Path> mark;
 
-        private Permit(String fingerprint, boolean trial) {
+        private Permit(String fingerprint, int held, boolean isAccused, Optional<Path> mark) {
             this.fingerprint = fingerprint;
-            this.trial = trial;
-            this.mark = mark(fingerprint, trial);
+            this.held = held;
+            this.isAccused = isAccused;
+            this.mark = mark;
         }
 
         /** @param answered whether the query has run to its end. Planning it, or cancelling it, proves nothing. */
         public void end(boolean answered) {
             mark.ifPresent(file -> file.toFile().delete());
-            if (trial && answered) {
+            if (isAccused && answered) {
                 folder.acquit(fingerprint);
                 supervisors.forEach(supervisor -> supervisor.acquit(fingerprint));
             }
-            permits.release(trial ? ALL_PERMITS : 1);
-            if (trial) {
+            permits.release(held);
+            if (held == ALL_PERMITS) {
                 nextTrial.release();
             }
         }
@@ -129,7 +132,7 @@ public final class Quarantine {
         if (suspicion.isPresent()) {
             awaitStandby(longestWait.minusSeconds(suspicion.get().ageSeconds()));
             if (beginTrial(fingerprint)) {
-                return new Permit(fingerprint, true);
+                return new Permit(fingerprint, ALL_PERMITS, true, mark(() -> folder.markRunning(fingerprint, true)));
             }
         }
         long halfMillis = longestWait.toMillis() / 2;
@@ -144,11 +147,27 @@ public final class Quarantine {
                 throw waitedTooLong();
             }
         }
-        return new Permit(fingerprint, false);
+        return new Permit(fingerprint, 1, false, mark(() -> folder.markRunning(fingerprint, false)));
+    }
+
+    /** A load or another statement neither waits nor runs alone. It is judged by how many crashes it has run into. */
+    public Permit enterStatement(String fingerprint) {
+        List<QuarantineEntry> all = entriesOf(fingerprint);
+        int crashes = all.stream().mapToInt(QuarantineEntry::crashes).max().orElse(0);
+        return new Permit(fingerprint, 0, !all.isEmpty(), mark(() -> folder.markStatement(fingerprint, crashes)));
     }
 
     /** Throws for a culprit, and for a suspect while a night runs. */
     private Optional<QuarantineEntry> suspicionOf(String fingerprint) {
+        List<QuarantineEntry> all = entriesOf(fingerprint);
+        if (!all.isEmpty() && nights.get() > 0) {
+            throw refuseSuspect(all.get(0));
+        }
+        return all.stream().findFirst();
+    }
+
+    /** Throws for a culprit. */
+    private List<QuarantineEntry> entriesOf(String fingerprint) {
         var asked = supervisors.stream()
                 .map(supervisor -> supervisor.find(fingerprint))
                 .toList();
@@ -161,10 +180,7 @@ public final class Quarantine {
                 throw refuseCulprit(fingerprint, entry);
             }
         }
-        if (!all.isEmpty() && nights.get() > 0) {
-            throw refuseSuspect(all.get(0));
-        }
-        return all.stream().findFirst();
+        return all;
     }
 
     /** A trial may crash this gateway too, so the one that crashed is given time to come back. */
@@ -220,9 +236,9 @@ public final class Quarantine {
     }
 
     /** A full disk turns no query away here. */
-    private Optional<Path> mark(String fingerprint, boolean trial) {
+    private static Optional<Path> mark(FailableSupplier<Path, IOException> write) {
         try {
-            return Optional.of(folder.markRunning(fingerprint, trial));
+            return Optional.of(write.get());
         } catch (IOException failure) {
             LoggerFactory.getLogger(Quarantine.class)
                     .warn("A crash would not be traced to this query: {}", failure.toString());
@@ -231,11 +247,16 @@ public final class Quarantine {
     }
 
     private CodedException refuseCulprit(String fingerprint, QuarantineEntry entry) {
+        String charge = entry.crashes() > 0
+                ? "This statement was running at %d crashes in a row. The last time, the gateway %s"
+                        .formatted(entry.crashes(), entry.gateway())
+                : "This query has crashed the gateway %s twice. The second time it ran alone, and the gateway"
+                        .formatted(entry.gateway());
         return new CodedException(
                 ErrorCode.QUERY_QUARANTINED,
-                "This query has crashed the gateway %s twice. The second time it ran alone, and the gateway %s. No gateway will run it for %d minutes more. Change the query, or ask an operator to release %s."
+                "%s %s. No gateway will run it for %d minutes more. Change it, or ask an operator to release %s."
                         .formatted(
-                                entry.gateway(),
+                                charge,
                                 entry.cause(),
                                 (long) Math.ceil((term.toSeconds() - entry.ageSeconds()) / 60.0),
                                 fingerprint));

@@ -23,10 +23,19 @@ import java.util.UUID;
  */
 public record QuarantineFolder(Path folder) {
     private static final String TRIAL = "trial";
+    private static final int CRASHES_TO_CONVICT_A_STATEMENT = 3;
 
     /** Returns the mark, which is to be deleted when the request has ended. */
     Path markRunning(String fingerprint, boolean trial) throws IOException {
-        String name = fingerprint + "." + (trial ? TRIAL : UUID.randomUUID());
+        return mark(fingerprint + "." + (trial ? TRIAL : UUID.randomUUID()));
+    }
+
+    /** The mark carries the count, since the earlier crashes may have been on other machines. */
+    Path markStatement(String fingerprint, int earlierCrashes) throws IOException {
+        return mark(fingerprint + "." + UUID.randomUUID() + "." + earlierCrashes);
+    }
+
+    private Path mark(String name) throws IOException {
         return Files.write(Files.createDirectories(running()).resolve(name), new byte[0]);
     }
 
@@ -34,14 +43,19 @@ public record QuarantineFolder(Path folder) {
         return filesIn(running()).stream().anyMatch(mark -> mark.getName().startsWith(fingerprint + "."));
     }
 
-    /** Accuses whatever the gateway was running. */
+    /** Accuses whatever the gateway was running. A crash during a query's trial is that query's, and no statement's. */
     public void recordCrash(String gateway, String cause) throws IOException {
+        boolean inTrial =
+                filesIn(running()).stream().anyMatch(mark -> mark.getName().endsWith(TRIAL));
         for (File mark : filesIn(running())) {
             String[] parts = mark.getName().split("\\.");
-            var verdict = parts[1].equals(TRIAL) ? Verdict.CULPRIT : Verdict.SUSPECT;
+            int crashes = parts.length > 2 ? Integer.parseInt(parts[2]) + (inTrial ? 0 : 1) : 0;
+            var verdict = parts[1].equals(TRIAL) || crashes >= CRASHES_TO_CONVICT_A_STATEMENT
+                    ? Verdict.CULPRIT
+                    : Verdict.SUSPECT;
             Files.writeString(
                     Files.createDirectories(entries()).resolve(parts[0]),
-                    Json.write(new QuarantineEntry(verdict, gateway, cause, 0)));
+                    Json.write(new QuarantineEntry(verdict, gateway, cause, 0, crashes)));
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
@@ -23,21 +24,25 @@ import org.sparkproject.connect.protobuf.Message;
  * text or else its plan. With the user in it, nobody can get another's query quarantined.
  *
  * @param executes whether the request runs the query, and does not only plan it
+ * @param isStatement whether it is a load, or a statement such as {@code SET}. Those must not wait for suspects.
  */
-public record QueryFingerprint(String hash, boolean executes) {
+public record QueryFingerprint(String hash, boolean executes, boolean isStatement) {
     private static final int HASH_DIGITS = 32;
 
     private static final Pattern QUERY_CALL = Pattern.compile(
             "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain|explain_batch)|explain_analyze|show|run)\\s*+\\(");
 
-    /** Clients need these to keep a session going, so they must never be refused or kept waiting. Loads are calls too. */
-    private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+(CALL|SET|RESET|USE|CREATE|ALTER|DROP|DECLARE)\\b");
+    private static final Pattern STATEMENT = Pattern.compile("(?i)\\s*+(SET|RESET|USE|CREATE|ALTER|DROP|DECLARE"
+            + "|CALL\\s++(\\w++\\.)*+(load|generate|change|rollback|backup|restore|copy_result))\\b");
+
+    /** The other calls follow, cancel or manage work, and must never be refused. A night enters its queries one by one. */
+    private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+CALL\\b");
 
     /** These differ between two sendings of one plan. */
     private static final Set<String> INCIDENTAL_FIELDS =
             Set.of("plan_id", "origin", "session_id", "client_observed_server_side_session_id", "client_type");
 
-    /** Empty if the request is no query. */
+    /** Empty if the request is neither a query nor a statement. */
     public static Optional<QueryFingerprint> of(Object request) {
         if (request instanceof AnalyzePlanRequest analysis) {
             return Optional.of(of(analysis.getUserContext(), false, analysis));
@@ -65,6 +70,11 @@ public record QueryFingerprint(String hash, boolean executes) {
             var batch = sql.getNamedArgumentsOrDefault("queries", Expression.getDefaultInstance());
             var text = sql.getNamedArgumentsOrDefault("sql", batch).getLiteral();
             return Optional.of(of(user, call.group("plans") == null, text.hasString() ? text.getString() : sql));
+        } else if (STATEMENT.matcher(sql.getQuery()).lookingAt()) {
+            var arguments = new TreeMap<>(sql.getNamedArgumentsMap());
+            arguments.keySet().removeAll(Set.of("id", "key"));
+            var content = List.of(sql.toBuilder().clearNamedArguments().build(), List.copyOf(arguments.values()));
+            return Optional.of(new QueryFingerprint(of(user, true, content).hash(), true, true));
         } else if (EXEMPT.matcher(sql.getQuery()).lookingAt()) {
             return Optional.empty();
         }
@@ -76,7 +86,7 @@ public record QueryFingerprint(String hash, boolean executes) {
         Hasher hasher = Hashing.sha256().newHasher();
         put(user.getUserId(), hasher);
         put(content, hasher);
-        return new QueryFingerprint(hasher.hash().toString().substring(0, HASH_DIGITS), executes);
+        return new QueryFingerprint(hasher.hash().toString().substring(0, HASH_DIGITS), executes, false);
     }
 
     private static void put(Object value, Hasher hasher) {

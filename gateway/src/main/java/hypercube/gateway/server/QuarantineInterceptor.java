@@ -6,6 +6,7 @@ import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.quarantine.QueryFingerprint;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.sparkproject.connect.grpc.Context;
 import org.sparkproject.connect.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -24,7 +25,17 @@ record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         var closedWell = new CompletableFuture<Boolean>();
+        // A handler may go on for as long as its client takes to read, so the first response counts as well.
+        var handedOver = new CompletableFuture<Void>();
         var watched = new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendMessage(A message) {
+                if (message instanceof ExecutePlanResponse) {
+                    handedOver.complete(null);
+                }
+                super.sendMessage(message);
+            }
+
             @Override
             public void close(Status status, Metadata trailers) {
                 closedWell.complete(status.isOk());
@@ -49,14 +60,16 @@ record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor
                     return;
                 }
                 enter(query.get(), call).ifPresent(permit -> {
+                    handedOver
+                            .thenCompose(now -> ConnectExecution.afterHandler(request, closedWell.getNow(false)))
+                            .thenAccept(succeeded ->
+                                    permit.end(succeeded && query.get().executes()));
                     try {
                         if (!Context.current().isCancelled()) {
                             super.onHalfClose();
                         }
                     } finally {
-                        ConnectExecution.afterHandler(request, closedWell.getNow(false))
-                                .thenAccept(succeeded ->
-                                        permit.end(succeeded && query.get().executes()));
+                        handedOver.complete(null);
                     }
                 });
             }
@@ -66,7 +79,8 @@ record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor
     /** Empty if the request has been refused. */
     private Optional<Quarantine.Permit> enter(QueryFingerprint query, ServerCall<?, ?> call) {
         try {
-            return Optional.of(quarantine.enter(query.hash()));
+            return Optional.of(
+                    query.isStatement() ? quarantine.enterStatement(query.hash()) : quarantine.enter(query.hash()));
         } catch (CodedException refusal) {
             AuthInterceptor.refuse(call, refusal);
         } catch (InterruptedException stopping) {

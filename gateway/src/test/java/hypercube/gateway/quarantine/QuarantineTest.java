@@ -12,7 +12,6 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
-import hypercube.testing.KnownIssue;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -39,10 +38,49 @@ class QuarantineTest {
     private final List<CodedException> stopped = new ArrayList<>();
 
     @Test
-    @KnownIssue(name = "quarantine-has-gaps", failsWith = "can never be suspected")
     void aStatementThatRunsAQueryCanBeSuspected() {
         var statement = "SET VAR total = (SELECT count(*) FROM transfers)";
         assertTrue(fingerprint("ann", statement, Map.of()).isPresent(), "It can never be suspected");
+    }
+
+    @Test
+    void aLoadIsKnownWhateverItsIdAndKey() {
+        String load = "CALL load(map('t', array(:path)), key => :key, id => :id)";
+        var first = fingerprint("ann", load, Map.of("path", "a", "key", "1", "id", "1"));
+        assertTrue(first.orElseThrow().isStatement());
+        assertEquals(first, fingerprint("ann", load, Map.of("path", "a", "key", "2", "id", "2")));
+        assertNotEquals(first, fingerprint("ann", load, Map.of("path", "b", "key", "1", "id", "1")));
+    }
+
+    @Test
+    void aStatementIsRefusedAfterThreeCrashesWithoutASuccess() throws Exception {
+        start().enterStatement("a1");
+        crashAndRestart().enterStatement("a1");
+        crashAndRestart().enterStatement("a1").end(true);
+        start().enterStatement("a1");
+        crashAndRestart().enterStatement("a1");
+        crashAndRestart().enterStatement("a1");
+        Quarantine gateway = crashAndRestart();
+        assertEquals(
+                ErrorCode.QUERY_QUARANTINED,
+                assertThrows(CodedException.class, () -> gateway.enterStatement("a1"))
+                        .code());
+    }
+
+    @Test
+    void aStatementWaitsForNoTrialOrNightAndIsNotBlamedForATrialsCrash() throws Exception {
+        start().enterStatement("a1");
+        Quarantine second = crashAndRestart();
+        second.enterStatement("a1");
+        second.enter("b2");
+        Quarantine third = crashAndRestart();
+        third.enter("b2");
+        third.enterStatement("a1");
+        Quarantine fourth = crashAndRestart();
+        assertRefused(ErrorCode.QUERY_QUARANTINED, fourth, "b2");
+        fourth.night();
+        fourth.enterStatement("a1").end(true);
+        assertEquals(Optional.empty(), new QuarantineFolder(folder).find("a1"));
     }
 
     @Test
@@ -111,7 +149,7 @@ class QuarantineTest {
 
     @Test
     void aCulpritIsRememberedWhenTheMachineThatItCrashedIsLost() throws Exception {
-        var entry = new QuarantineEntry(QuarantineEntry.Verdict.CULPRIT, "m2", "stalled", 0);
+        var entry = new QuarantineEntry(QuarantineEntry.Verdict.CULPRIT, "m2", "stalled", 0, 0);
         byte[] report =
                 Json.write(new SupervisorReport(Map.of("a1", entry), true)).getBytes(UTF_8);
         var lost = new AtomicBoolean();
@@ -153,7 +191,7 @@ class QuarantineTest {
                 plain,
                 fingerprint("ann", call, Map.of("sql", "SELECT 1", "id", "new")).orElseThrow());
         assertEquals(
-                new QueryFingerprint(plain.hash(), false),
+                new QueryFingerprint(plain.hash(), false, false),
                 fingerprint("ann", "CALL check(:sql)", Map.of("sql", "SELECT 1"))
                         .orElseThrow());
         String batch = "CALL explain_batch(queries => :queries, id => :id)";
