@@ -1,5 +1,7 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.RemoteFailure;
 import hypercube.gateway.internals.ConnectError;
@@ -8,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.SparkContext;
+import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.sparkproject.connect.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.sparkproject.connect.grpc.Metadata;
@@ -19,7 +22,7 @@ import org.sparkproject.connect.protobuf.Message;
 
 /**
  * Sends a failure's code to a client that asks for it. The code is worked out here, where the exception still has its
- * type and its causes. Stock clients do not ask, and get Spark's own errors.
+ * type and its causes. Stock clients do not ask, and get Spark's own errors, unless the driver has stopped.
  */
 record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
     private static final int LONGEST_REASON = 1 << 16;
@@ -27,29 +30,62 @@ record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        if (!headers.containsKey(RemoteFailure.CODE)) {
-            return next.startCall(call, headers);
-        }
+        boolean asksForCode = headers.containsKey(RemoteFailure.CODE);
         var session = new AtomicReference<ConnectSession>();
         var coding = new SimpleForwardingServerCall<>(call) {
             @Override
             public void close(Status status, Metadata trailers) {
-                Optional<Throwable> thrown = status.isOk() || trailers.containsKey(RemoteFailure.CODE)
-                        ? Optional.empty()
-                        : ConnectError.behind(status, trailers, Optional.ofNullable(session.get()));
-                thrown.ifPresentOrElse(failure -> fail(call, status, failure), () -> call.close(status, trailers));
+                Optional<Throwable> thrown =
+                        status.isOk() || trailers.containsKey(RemoteFailure.CODE) || !asksForCode && !spark.isStopped()
+                                ? Optional.empty()
+                                : ConnectError.behind(status, trailers, Optional.ofNullable(session.get()));
+                thrown.ifPresentOrElse(
+                        failure -> fail(call, status, failure, asksForCode), () -> call.close(status, trailers));
             }
         };
         return new SimpleForwardingServerCallListener<>(next.startCall(coding, headers)) {
+            private boolean isReattaching;
+            private boolean isRefused;
+
             @Override
             public void onMessage(Q request) {
                 session.set(AuthInterceptor.sessionOf((Message) request));
-                super.onMessage(request);
+                isReattaching = request instanceof ReattachExecuteRequest;
+                handle(() -> super.onMessage(request));
+            }
+
+            @Override
+            public void onHalfClose() {
+                handle(super::onHalfClose);
+            }
+
+            /** A Spark that has stopped cannot even describe its failure. */
+            private void handle(Runnable step) {
+                if (!spark.isStopped()) {
+                    step.run();
+                } else if (!isRefused) {
+                    isRefused = true;
+                    var unavailable = new CodedException(
+                            ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping. Start a new session.");
+                    fail(call, Status.INTERNAL, isReattaching ? inDoubt() : unavailable, asksForCode);
+                }
             }
         };
     }
 
-    private void fail(ServerCall<?, ?> call, Status status, Throwable thrown) {
+    /** Spark breaks off whatever runs when it stops, also a load that has just been published. */
+    private static CodedException inDoubt() {
+        return new CodedException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The gateway is stopping, and does not know whether the request took effect. "
+                        + "Start a new session. Repeat a load only with its key.");
+    }
+
+    private void fail(ServerCall<?, ?> call, Status status, Throwable thrown, boolean asksForCode) {
+        if (!asksForCode) {
+            AuthInterceptor.refuse(call, CodedException.in(thrown).orElseGet(ErrorCodeInterceptor::inDoubt));
+            return;
+        }
         CodedFailure failure = CodedFailure.of(thrown, spark);
         var trailers = new Metadata();
         trailers.put(RemoteFailure.CODE, failure.code().name());
