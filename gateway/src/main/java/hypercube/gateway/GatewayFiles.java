@@ -1,5 +1,6 @@
 package hypercube.gateway;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.FileBackedOutputStream;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.disk.ConfirmedReads;
@@ -35,6 +36,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 public final class GatewayFiles {
     private static final int MAX_NAME_BYTES = 240;
     private static final int TAIL_BYTES_IN_MEMORY = 1 << 20;
+    private static final int COPY_CHUNK_BYTES = 8 << 20;
     private static final Configuration HADOOP = SparkInternals.hadoopSettings();
     private static final FileSystem LOCAL = new PlainLocalFileSystem();
 
@@ -116,10 +118,13 @@ public final class GatewayFiles {
         }
     }
 
-    public static void copy(Path source, Path target) throws IOException {
+    /** @param beforeChunk may stop the copying by throwing */
+    public static void copy(Path source, Path target, Runnable beforeChunk) throws IOException {
         try (var in = ask(source, disk -> disk.open(source));
                 var out = create(target)) {
-            in.transferTo(out);
+            do {
+                beforeChunk.run();
+            } while (ByteStreams.limit(in, COPY_CHUNK_BYTES).transferTo(out) > 0);
             out.hsync();
         }
     }

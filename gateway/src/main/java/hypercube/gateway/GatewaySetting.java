@@ -91,6 +91,10 @@ public enum GatewaySetting {
             "gateway.analyst.estimatedRows",
             "100000000000",
             "The most rows that an analyst's query may move, unless given a limit of their own."),
+    STORE_RESERVE(
+            "gateway.storeReserve",
+            "",
+            "The free room in the store that analysts may not use, such as `500g`. Unless set, a fifth of what the store can hold, and at least 1 GiB."),
     MIN_WORKERS("gateway.minWorkers", "1", "With fewer machines than this, queries and loads wait."),
     WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
     QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),

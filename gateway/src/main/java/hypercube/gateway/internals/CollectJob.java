@@ -5,6 +5,7 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.spark.InterruptibleIterator;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
@@ -49,7 +50,9 @@ public final class CollectJob {
         @Override
         public Object apply(TaskContext context, scala.collection.Iterator<InternalRow> rows) {
             try {
-                return task.run(CollectionConverters.asJava(rows), context.numPartitions());
+                return task.run(
+                        CollectionConverters.asJava(new InterruptibleIterator<>(context, rows)),
+                        context.numPartitions());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -16,12 +16,14 @@ import hypercube.gateway.internals.SparkMasterClient;
 import hypercube.gateway.leadership.Leadership;
 import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.result.FileTransferArea;
+import hypercube.gateway.result.StoreReserve;
 import hypercube.spark.Hypercube;
 import hypercube.store.disk.LocationParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -67,6 +69,7 @@ public final class ServerContext {
     private final Leadership leadership;
     private final Optional<UserRegistry> users;
     private final AuditLog audit;
+    private final StoreReserve reserve;
     private final Optional<Quarantine> quarantine;
     private final QueryRegistry queries = new QueryRegistry();
     private final Set<SparkSession> forwardedSessions =
@@ -74,9 +77,9 @@ public final class ServerContext {
     private final QueryCounters totals = new QueryCounters();
     private final ClusterContact contact = new ClusterContact();
 
-    /** Three chores may wait for the store, and the fourth thread is for those that never wait. */
+    /** Four chores may wait for the store, and the fifth thread is for those that never wait. */
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            4,
+            5,
             new ThreadFactoryBuilder()
                     .setDaemon(true)
                     .setNameFormat("server-context-%d")
@@ -96,6 +99,7 @@ public final class ServerContext {
         this.leadership = leadership;
         this.workers = workers;
         this.users = users;
+        reserve = new StoreReserve(conf);
         scheduler = Hypercube.scheduler(spark);
         planning =
                 new PlanningTurns(GatewaySetting.ANALYST_WAITING.count(conf), GatewaySetting.QUEUE_WAIT.duration(conf));
@@ -123,6 +127,7 @@ public final class ServerContext {
         try {
             var serverContext = new ServerContext(spark, leadership, workers, users);
             serverContext.every(Duration.ofMillis(500), serverContext::stopOverdue);
+            serverContext.every(Duration.ofMillis(500), serverContext::stopWritersWithoutRoom);
             serverContext.every(
                     Duration.ofHours(1), () -> serverContext.transferArea().sweep());
             var guard = new StarvationGuard(
@@ -180,6 +185,19 @@ public final class ServerContext {
             throw audit.refused(
                     user.name(), action, new CodedException(ErrorCode.BAD_CREDENTIALS, lostToken(user.name())));
         }
+    }
+
+    /** Refuses an analyst's write if the store has only its reserve left. */
+    public void requireRoomFor(User user) {
+        if (!user.mayDoAnything()) {
+            reserve.requireRoom();
+        }
+    }
+
+    /** The same for a query, which is also stopped if the store comes to that while it runs. */
+    public void beginWriting(TrackedQuery query) {
+        requireRoomFor(query.request().user());
+        query.writingWhen(() -> true);
     }
 
     public SparkConf conf() {
@@ -302,6 +320,21 @@ public final class ServerContext {
             } else if (!stillHas(user, query.token())) {
                 query.stop(ErrorCode.BAD_CREDENTIALS, lostToken(user));
             }
+        }
+    }
+
+    private void stopWritersWithoutRoom() {
+        List<TrackedQuery> ofAnalysts = queries.live().stream()
+                .filter(query -> !query.request().user().mayDoAnything())
+                .toList();
+        try {
+            if (!ofAnalysts.isEmpty()) {
+                reserve.requireRoom();
+            }
+        } catch (CodedException full) {
+            ofAnalysts.stream()
+                    .filter(TrackedQuery::isWriting)
+                    .forEach(query -> query.stop(full.code(), full.reason()));
         }
     }
 

@@ -69,6 +69,7 @@ public final class TrackedQuery {
     private final CompletableFuture<CodedFailure> stopped = new CompletableFuture<>();
 
     private volatile BooleanSupplier answered = () -> false;
+    private volatile BooleanSupplier writing = () -> false;
     private volatile State state = State.QUEUED;
     private volatile Duration queued;
     private volatile Duration took;
@@ -198,6 +199,16 @@ public final class TrackedQuery {
 
     public synchronized void awaitEnd(Duration wait) throws InterruptedException {
         await(wait, () -> !live());
+    }
+
+    /** For a query that may add files to the store. */
+    public void writingWhen(BooleanSupplier writing) {
+        this.writing = writing;
+    }
+
+    /** It may wait for the store. */
+    boolean isWriting() {
+        return writing.getAsBoolean();
     }
 
     /** For a query whose rows are streamed, so that its client has them all before it has ended here. */

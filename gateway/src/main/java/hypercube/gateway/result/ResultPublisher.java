@@ -84,11 +84,11 @@ public final class ResultPublisher implements AutoCloseable {
     }
 
     /** Publishes the rows of a published result again. It fails unless its first file and {@code parts} more are all of it. */
-    public void publishCopy(Path original, int parts, String report) throws IOException {
+    public void publishCopy(Path original, int parts, String report, Runnable requireRoom) throws IOException {
         byte[] originalReport = GatewayFiles.read(new Path(original, REPORT), 0, MAX_REPORT_BYTES);
         JsonNode described = Json.read(new String(originalReport, StandardCharsets.UTF_8), JsonNode.class);
         for (int i = 0; i <= parts; i++) {
-            GatewayFiles.copy(part(original, described, i), part(draft, described, i));
+            GatewayFiles.copy(part(original, described, i), part(draft, described, i), requireRoom);
         }
         publishDraft(report, described);
     }

@@ -99,6 +99,9 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
                 serverContext, session, new QuerySubmission(id, user, user.name(), action, text, false));
         try {
             serverContext.contact().failIfCutOff();
+            if (plan instanceof DataWritingCommand) {
+                serverContext.beginWriting(run.query());
+            }
             run.pinVersion();
             run.admit();
             endLater.accept(run);

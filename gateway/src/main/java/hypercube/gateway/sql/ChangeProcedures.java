@@ -86,9 +86,17 @@ final class ChangeProcedures {
      * afterwards reaches it.
      */
     static ProcedureResult publishing(ProcedureCall call, String text, Supplier<ProcedureResult> work) {
+        return publishing(call, text, true, work);
+    }
+
+    private static ProcedureResult publishing(
+            ProcedureCall call, String text, boolean needsRoom, Supplier<ProcedureResult> work) {
         var saved = new AtomicReference<ProcedureResult>();
         try {
             return call.tracked(text, run -> {
+                if (needsRoom) {
+                    call.serverContext().beginWriting(run.query());
+                }
                 run.admit();
                 saved.set(work.get());
                 run.query().note("version", saved.get().rows()[0].getLong(0));
@@ -124,12 +132,17 @@ final class ChangeProcedures {
     }
 
     private static ProcedureResult change(ProcedureCall call, ChangeStatement statement) {
-        return change(call, statement.sql(), statement.target(), draft -> statement.applyTo(draft, call.session()));
+        return change(
+                call,
+                statement.sql(),
+                statement.target(),
+                !statement.drops(),
+                draft -> statement.applyTo(draft, call.session()));
     }
 
     private static ProcedureResult share(ProcedureCall call) throws ParseException {
         boolean shared = call.find("shared", Boolean.class).orElse(true);
-        return change(call, (shared ? "SHARE " : "UNSHARE ") + call.text("name"), named(call), draft -> {
+        return change(call, (shared ? "SHARE " : "UNSHARE ") + call.text("name"), named(call), shared, draft -> {
             if (draft.found().isEmpty() || draft.name().owner().isEmpty()) {
                 throw call.bad(
                         "name", "must be that of an analyst's table or view, which %s is not".formatted(draft.name()));
@@ -139,7 +152,7 @@ final class ChangeProcedures {
     }
 
     private static ProcedureResult change(
-            ProcedureCall call, String text, Identifier target, Consumer<TableDraft> edit) {
+            ProcedureCall call, String text, Identifier target, boolean needsRoom, Consumer<TableDraft> edit) {
         VersionCatalog catalog = VersionCatalog.of(call.session());
         TableName name = nameToChange(call, target);
         VersionCatalog.numberIn(call.session().conf().get(VersionCatalog.VERSION, ""))
@@ -149,7 +162,7 @@ final class ChangeProcedures {
                             "The session reads version %d, and only the latest can be changed. CALL unpin() first, and read older rows with VERSION AS OF."
                                     .formatted(pinned));
                 });
-        return publishing(call, text, () -> answer(catalog.change(name, conditions(call), edit)));
+        return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), edit)));
     }
 
     private static ProcedureResult rollBack(ProcedureCall call) {

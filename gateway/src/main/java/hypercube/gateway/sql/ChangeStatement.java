@@ -57,6 +57,10 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                 .map(target -> new ChangeStatement(sql, plan, target));
     }
 
+    boolean drops() {
+        return plan instanceof DropTable || plan instanceof DropView;
+    }
+
     /** Carries the statement out on the draft of its table. */
     void applyTo(TableDraft draft, SparkSession session) {
         Optional<Boolean> isView = draft.found().map(found -> found.traits().view() != null);

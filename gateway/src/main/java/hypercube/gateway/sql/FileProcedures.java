@@ -108,9 +108,12 @@ final class FileProcedures {
     private static ProcedureResult copyResult(ProcedureCall call) throws IOException {
         Path original = call.place("original");
         Path out = call.place("out");
+        Runnable requireRoom = () -> call.serverContext().requireRoomFor(call.user());
+        requireRoom.run();
         call.serverContext().audit().starting(call.user().name(), "copy_result");
         try (var publisher = new ResultPublisher(out, call.grant().lastRename())) {
-            publisher.publishCopy(original, (int) call.number("parts", 0, 0, Integer.MAX_VALUE), call.text("report"));
+            publisher.publishCopy(
+                    original, (int) call.number("parts", 0, 0, Integer.MAX_VALUE), call.text("report"), requireRoom);
         }
         call.serverContext()
                 .audit()
@@ -127,6 +130,7 @@ final class FileProcedures {
 
     private static ProcedureResult save(ProcedureCall call) throws IOException {
         Path file = call.place("url");
+        call.serverContext().requireRoomFor(call.user());
         if (call.flag("if_absent")) {
             GatewayFiles.createIfAbsent(file, call.text("text"));
         } else {

@@ -86,6 +86,9 @@ final class NightProcedures {
     private static ProcedureResult night(ProcedureCall call) throws Exception {
         NightSubmission submission = submissionOf(call);
         ServerContext server = call.serverContext();
+        if (submission.options().clientFolder() == null) {
+            server.requireRoomFor(call.user());
+        }
         server.audit().starting(call.user().name(), "night");
         RunningNight night = REGISTRY.submit(
                 submission,

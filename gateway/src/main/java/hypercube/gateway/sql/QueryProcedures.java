@@ -8,6 +8,7 @@ import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import hypercube.core.report.QueryEstimate;
+import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.page.NetworkPage;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.DoubleAdder;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.sql.Row;
@@ -198,6 +200,7 @@ final class QueryProcedures {
             throws Exception {
         Path out = call.place("out");
         run.query().note("out", out.toString());
+        call.serverContext().beginWriting(run.query());
         try (var publisher = new ResultPublisher(out, call.grant().lastRename())) {
             ResultFiles result = result(run, query, publisher.scratch());
             publisher.publish(result, report(run, query, result));
@@ -210,8 +213,15 @@ final class QueryProcedures {
         var transferArea = call.serverContext().transferArea();
         String id = run.query().request().id();
         Path scratch = transferArea.scratch(call.user().name(), id);
+        // A small result needs no file, and so no room.
+        run.query()
+                .writingWhen(() ->
+                        Failable.getAsBoolean(() -> GatewayFiles.of(scratch).exists(scratch)));
         try {
             ResultFiles result = result(run, query, scratch);
+            if (!result.parts().isEmpty()) {
+                call.serverContext().requireRoomFor(call.user());
+            }
             transferArea.keep(call.user().name(), id, result);
             return ProcedureResult.row(RUN_COLUMNS, report(run, query, result), result.head());
         } catch (Exception failure) {

@@ -28,6 +28,7 @@ class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(_ => KeepFilterAboveDoubling)
     extensions.injectPlannerStrategy(_ => LimitFileScans)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
+    extensions.injectColumnar(_ => InterruptFileWrites)
   }
 }
 

@@ -1,0 +1,106 @@
+"""Whatever analysts write, the store keeps room for the day's load."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from pyspark.errors import PySparkException
+from pyspark.sql import SparkSession
+
+from conftest import ADMIN_TOKEN, SecureGateway, running
+
+RESERVE_MIB, SPARE_MIB = 1024, 16
+ENDLESS = "SELECT sha2(string(id), 512) AS text FROM range(0, 1000000000, 1, 2)"
+REFUSAL = "DISK_FULL.*kept for loads"
+
+
+class CrampedGateway(SecureGateway):
+    """Its store is on a small disk that only its process has mounted. The reserve is the default one."""
+
+    def start(self) -> None:
+        (self.folder / "store").mkdir()
+        boot = f'mount -t tmpfs -o size={RESERVE_MIB + SPARE_MIB}m tmpfs {self.folder}/store && exec "$@"'
+        mounted = ["unshare", "--mount", "sh", "-c", boot, "boot"]
+        if subprocess.run([*mounted, "true"], check=False).returncode:
+            pytest.skip("needs the right to mount")
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("GATEWAY_COMMAND", json.dumps(mounted + json.loads(os.environ["GATEWAY_COMMAND"])))
+            super().start()
+        self.store = Path(f"/proc/{self.process.pid}/root{self.folder}/store")
+        self.admin = self.connect(ADMIN_TOKEN)
+        self.ann = self.connect(self.admin.sql("CALL add_user('ann')").first().token)
+
+    def kill(self) -> None:
+        if self.process:
+            super().kill()
+
+
+@pytest.fixture(scope="module")
+def cramped() -> Iterator[CrampedGateway]:
+    yield from running(CrampedGateway)
+
+
+def await_room(spark: SparkSession, wanted: bool) -> None:
+    """The gateway goes by its last look at the disk."""
+    while True:
+        try:
+            spark.sql("CALL save('note', 'text')")
+            has_room = True
+        except PySparkException:
+            has_room = False
+        if has_room == wanted:
+            return
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda spark: spark.sql("CALL run(:sql, out => 'endless')", {"sql": ENDLESS}),
+        lambda spark: spark.sql("CALL run(:sql)", {"sql": ENDLESS}),
+        lambda spark: spark.sql(f"CREATE TABLE endless AS {ENDLESS}"),
+        lambda spark: spark.sql(ENDLESS).write.csv(spark.sql("CALL whoami()").first().results + "/frame"),
+    ],
+    ids=["published", "handed over", "table", "data frame"],
+)
+def test_a_write_that_reaches_the_reserve_stops_and_leaves_no_rows(
+    cramped: CrampedGateway, write: Callable[[SparkSession], object]
+) -> None:
+    await_room(cramped.ann, True)
+    with pytest.raises(PySparkException, match=REFUSAL):
+        write(cramped.ann)
+    while shutil.disk_usage(cramped.store).used > 1 << 20:
+        time.sleep(0.05)
+
+
+def test_the_reserve_is_for_operators_while_analysts_can_read_and_drop(cramped: CrampedGateway) -> None:
+    ann = cramped.ann
+    await_room(ann, True)
+    ann.sql("CREATE TABLE mine AS SELECT 1 AS id")
+    ann.sql("CALL run('SELECT 1', out => 'first')")
+    ballast = cramped.store / "ballast"
+    ballast.write_bytes(bytes(SPARE_MIB << 20))
+    await_room(ann, False)
+    for statement in (
+        "CALL run('SELECT 1', out => 'second')",
+        "CALL copy_result('first', 0, 'second', '{}')",
+        """CALL night('{"one": "SELECT 1"}', 'second')""",
+        "CALL save('second', 'text')",
+        "INSERT INTO mine VALUES (2)",
+    ):
+        with pytest.raises(PySparkException, match=REFUSAL):
+            ann.sql(statement)
+    assert not list(cramped.store.glob("results/ann/*second*"))
+
+    (cramped.folder / "day.csv").write_text("src,dst\n1,2\n")
+    cramped.admin.sql("CALL load(map('day', array(:path)))", {"path": str(cramped.folder / "day.csv")})
+    cramped.admin.sql("CALL run('SELECT * FROM day', out => 'tonight')")
+    assert json.loads(ann.sql("CALL run('SELECT * FROM day')").first().report)["result_rows"] == 1
+    ann.sql("DROP TABLE mine")
+    ballast.unlink()
+    await_room(ann, True)
