@@ -11,4 +11,4 @@ session in one of them, each waits for the other. The tests had disarmed `__del_
 
 **Test.** `test_the_garbage_collector_closes_no_session_of_these_tests`, in `test_analyst.py`.
 
-**Cost.** None. The deadlock is in the stock client, so a program that drops sessions without stopping them can still meet it.
+**Cost.** None. The deadlock is in the stock client, so a program that drops sessions without stopping them can still meet it. `test_stock_client.py` forces it.
