@@ -9,7 +9,7 @@ joined with `cat` were acknowledged with the rows of one.
 reaches gzip's own. A reader finds only
 the last footer of joined files, and takes its offsets from the start of the first.
 
-**Fix.** `GzipPageCheck` decodes to its end each gzip page that has no checksum of Parquet's. `ParquetFooter` looks for the end of
+**Fix.** `ParquetPageCheck` decodes to its end each gzip page that has no checksum of Parquet's. `ParquetFooter` looks for the end of
 another file within the bytes that the footer's columns leave over. A flipped bit in a page with no checksum of any kind, as
 pyarrow's Zstandard and uncompressed pages are by default, cannot be told from data.
 

@@ -10,6 +10,9 @@ import java.util.Optional;
  * analyst owns it. Only the owner's part may have dots.
  */
 public record TableName(Optional<String> owner, String table) {
+    /** That of everybody's tables. Spark's catalog API takes one named {@code default} for that of {@code spark_catalog}. */
+    public static final String DEFAULT_SCHEMA = "public";
+
     public static TableName parse(String name) {
         int dot = name.lastIndexOf('.');
         return new TableName(dot < 0 ? Optional.empty() : Optional.of(name.substring(0, dot)), name.substring(dot + 1));

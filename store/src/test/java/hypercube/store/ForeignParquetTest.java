@@ -2,12 +2,15 @@ package hypercube.store;
 
 import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.FooterEditor.editFooter;
+import static hypercube.store.FooterEditor.editPageHeader;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.ErrorCode;
 import hypercube.testing.KnownIssue;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -18,6 +21,9 @@ import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.commons.lang3.ArrayUtils;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -25,6 +31,14 @@ import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.types.VariantVal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -84,6 +98,110 @@ class ForeignParquetTest {
         }
         editFooter(file, footer -> footer.getSchema().get(1).setRepetition_type(FieldRepetitionType.REQUIRED));
         assertFails(ErrorCode.CORRUPT_FILE, "ids may be NULL", () -> it.replace("t=" + file));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, -1", "2, 0", "0, -1", "0, 1", "0, -9"})
+    void aPageHeaderThatMisplacesItsLevelsIsRefused(int moreRepetitionBytes, int moreDefinitionBytes) throws Exception {
+        Path file = withSecondVersionPage();
+        it.replace("t=" + file);
+        editPageHeader(file, page -> {
+            page.data_page_header_v2.repetition_levels_byte_length += moreRepetitionBytes;
+            page.data_page_header_v2.definition_levels_byte_length += moreDefinitionBytes;
+        });
+        assertFails(ErrorCode.CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
+        assertEquals(List.of("[20]"), it.rows("SELECT count(x) FROM t"));
+    }
+
+    /** Some writers store the zeros that a column outside any list has for its repetition levels. */
+    @Test
+    void levelsThatAColumnDoesNotNeedAreNoDamage() throws Exception {
+        Path file = withSecondVersionPage();
+        editPageHeader(file, page -> {
+            page.unsetCrc();
+            page.data_page_header_v2.repetition_levels_byte_length++;
+            page.compressed_page_size++;
+            page.uncompressed_page_size++;
+        });
+        editFooter(file, footer -> footer.row_groups.get(0).columns.get(0).meta_data.total_compressed_size++);
+        byte[] bytes = Files.readAllBytes(file);
+        byte runOfAllRows = 24 << 1;
+        Files.write(file, ArrayUtils.insert(endOfHeader(bytes, 4), bytes, runOfAllRows));
+        it.replace("t=" + file);
+        assertEquals(List.of("[20,234.0]"), it.rows("SELECT count(x), sum(x) FROM t"));
+    }
+
+    private Path withSecondVersionPage() throws Exception {
+        Path file = it.folder().resolve("a.parquet");
+        var schema = MessageTypeParser.parseMessageType("message m { optional double x; }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(schema)
+                .withWriterVersion(WriterVersion.PARQUET_2_0)
+                .withDictionaryEncoding(false)
+                .build()) {
+            for (int row = 0; row < 24; row++) {
+                var values = new SimpleGroup(schema);
+                writer.write(row % 7 == 0 ? values : values.append("x", (double) row));
+            }
+        }
+        return file;
+    }
+
+    private static int endOfHeader(byte[] file, int page) throws IOException {
+        var in = new ByteArrayInputStream(file, page, file.length);
+        Util.readPageHeader(in);
+        return file.length - in.available();
+    }
+
+    @Test
+    void aDictionaryWithMoreValuesThanBitsIsRefused() throws Exception {
+        Path file = write("a", "SELECT i % 3 AS x FROM range(300) r(i)", "");
+        editPageHeader(file, page -> page.getDictionary_page_header().setNum_values(Integer.MAX_VALUE));
+        assertFails(ErrorCode.CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"snappy, CORRUPT_FILE", "zstd, OUT_OF_MEMORY"})
+    void aPageThatClaimsGigabytesIsRefusedWithItsFile(String codec, ErrorCode code) throws Exception {
+        Path file = write("a", "FROM range(300)", ", COMPRESSION " + codec);
+        editPageHeader(file, page -> page.setUncompressed_page_size(Integer.MAX_VALUE));
+        assertFails(code, "a.parquet", () -> it.replace("t=" + file));
+    }
+
+    @Test
+    void aValueThatItsDictionaryLacksIsRefusedWithItsFile() throws Exception {
+        Path file = write("a", "SELECT i % 3 AS x FROM range(300) r(i)", "");
+        editPageHeader(file, page -> page.getDictionary_page_header().setNum_values(2));
+        assertFails(ErrorCode.CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
+    }
+
+    @Test
+    void aMalformedVariantIsRefusedWithItsFile() throws Exception {
+        it.replace("t=" + variants("sound", "0c07"));
+        Path malformed = variants("malformed", "03020000020c07");
+        assertFails(ErrorCode.CORRUPT_FILE, "malformed.parquet", () -> it.append("t=" + malformed));
+        assertEquals(List.of("[[7]]"), it.rows("SELECT to_json(v) FROM t"));
+    }
+
+    @Test
+    void noStatementStoresAMalformedVariant() throws Exception {
+        it.replace("t=" + variants("sound", "0c07"));
+        var row = RowFactory.create(List.of(new VariantVal(new byte[] {12, 7}, new byte[0])));
+        it.spark().createDataFrame(List.of(row), it.spark().table("t").schema()).createTempView("sent");
+        assertFails(
+                ErrorCode.UNSUPPORTED_INPUT,
+                "malformed VARIANT",
+                () -> it.change("t", "INSERT INTO t FROM sent SELECT *"));
+        assertEquals(List.of("[[7]]"), it.rows("SELECT to_json(v) FROM t"));
+    }
+
+    private Path variants(String name, String hex) throws Exception {
+        Path file = write(name, "SELECT [{value: unhex('%s'), metadata: unhex('010000')}] AS v".formatted(hex), "");
+        editFooter(
+                file,
+                footer -> footer.addToKey_value_metadata(new KeyValue(ParquetReadSupport.SPARK_METADATA_KEY())
+                        .setValue(StructType.fromDDL("v ARRAY<VARIANT>").json())));
+        return file;
     }
 
     @Test

@@ -18,8 +18,7 @@ import org.apache.spark.sql.connector.catalog.Identifier;
  * @param analyst empty for an operator, who sees everything
  */
 record TableNames(Supplier<Map<String, Snapshot>> latest, Map<String, Snapshot> tables, Optional<String> analyst) {
-    /** Spark's catalog API takes a schema named {@code default} for that of {@code spark_catalog}. */
-    static final String DEFAULT = "public";
+    static final String DEFAULT = TableName.DEFAULT_SCHEMA;
 
     /**
      * A name in the default schema is an analyst's own, unless only everybody's has it. Within a view, that analyst is the

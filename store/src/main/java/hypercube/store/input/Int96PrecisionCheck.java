@@ -35,6 +35,8 @@ final class Int96PrecisionCheck {
             tooFine = columnWithNanoseconds(reader);
         } catch (IOException | RuntimeException failure) {
             throw ReadErrorClassifier.file(file, failure);
+        } catch (OutOfMemoryError full) {
+            throw ReadErrorClassifier.tooLarge(file);
         }
         if (tooFine.isPresent()) {
             throw new CodedException(

@@ -59,7 +59,6 @@ record ParquetFooter(
         boolean hasSparksNote,
         boolean hasByteStreams,
         boolean hasInt96,
-        boolean hasGzip,
         long rows) {
     private static final long TWO_MARKS =
             ByteBuffer.wrap("PAR1PAR1".getBytes(US_ASCII)).getLong();
@@ -70,6 +69,8 @@ record ParquetFooter(
         var input = HadoopInputFile.fromStatus(file, hadoop);
         try (SeekableInputStream in = input.newStream()) {
             return of(file, read(input, in), in, converter);
+        } catch (RuntimeException | AssertionError failure) { // Spark asserts that a schema is well formed.
+            throw CodedException.in(failure).orElseGet(() -> ReadErrorClassifier.file(file.getPath(), failure));
         }
     }
 
@@ -90,7 +91,6 @@ record ParquetFooter(
                 footer.getFileMetaData().getKeyValueMetaData().containsKey(ParquetReadSupport.SPARK_METADATA_KEY()),
                 chunks.stream().anyMatch(chunk -> chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)),
                 stored.getColumns().stream().anyMatch(Int96PrecisionCheck::isInt96),
-                chunks.stream().anyMatch(GzipPageCheck::isGzip),
                 ParquetRowCounts.agreedOn(file, footer, in));
     }
 

@@ -33,7 +33,6 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
@@ -138,7 +137,6 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
         var converter = new ParquetToSparkSchemaConverter(settings);
         List<ParquetFooter> footers = listing.readEach(file -> ParquetFooter.of(file, converter, hadoop));
         ListedFileIndex index = index(listing, footers.get(0).columns(), folderTypes);
-        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasGzip), hadoop, GzipPageCheck::run);
         checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasInt96), hadoop, Int96PrecisionCheck::run);
         if (footers.stream().anyMatch(ParquetFooter::hasByteStreams)) {
             // Only Spark's slower reader knows this encoding. The session is the load's own.
@@ -168,7 +166,7 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
                 index.partitionSchema(),
                 first.columns().schema(),
                 Option.empty(),
-                new ParquetFileFormat(),
+                new CheckedParquetFormat(),
                 scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT)),
                 spark);
         Dataset<Row> rows = spark.baseRelationToDataFrame(relation);

@@ -48,6 +48,13 @@ public final class ReadErrorClassifier {
                 ErrorCode.CORRUPT_FILE, path + " changed while it was being read. Load it again when it is complete.");
     }
 
+    static CodedException tooLarge(Object path) {
+        return new CodedException(
+                ErrorCode.OUT_OF_MEMORY,
+                "Reading %s needs more memory than there is. A size in it may be damaged, or its row groups too large."
+                        .formatted(path));
+    }
+
     public static CodedException file(Object path, Throwable failure) {
         ErrorCode code = ErrorCode.CORRUPT_FILE;
         if (ExceptionUtils.hasCause(failure, FileNotFoundException.class)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.conf.Configuration;
@@ -34,6 +35,7 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
     private final DataFileWriter job;
     private final Configuration configuration;
     private final StoreDisk disk;
+    private final Predicate<InternalRow> hasSoundVariants;
     private final List<SnapshotContents.File> files = new ArrayList<>();
     private long finishedBytes;
 
@@ -49,6 +51,7 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
         this.job = job;
         this.configuration = new Configuration(job.hadoop().value().value());
         this.disk = StoreDisk.at(job.root(), configuration);
+        this.hasSoundVariants = VariantCheck.ofRows(job.schema());
     }
 
     @Override
@@ -83,6 +86,11 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
     }
 
     void add(InternalRow row, long addedIn) {
+        if (!hasSoundVariants.test(row)) {
+            throw new CodedException(
+                    ErrorCode.UNSUPPORTED_INPUT,
+                    "A table cannot hold a malformed VARIANT, or one that is nested too deeply to be read. Leave out its row.");
+        }
         try {
             if (out == null || addedIn != version) {
                 finishFile();
