@@ -9,6 +9,7 @@ import hypercube.gateway.internals.SparkInternals;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.TableDraft;
 import hypercube.store.catalog.VersionCatalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -86,7 +87,63 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                     "An INSERT has no REPLACE WHERE here. Write a MERGE, or an INSERT OVERWRITE that also selects the rows that stay.");
         } else {
             declaredColumns(plan).forEach(ChangeStatement::requireNoLength);
-            SparkInternals.carryOut(session, plan);
+            SparkInternals.carryOut(session, withFullName(plan));
+        }
+    }
+
+    /**
+     * Spark resolves the target anew. With its full name it stays the table whose rights were checked, even if the session
+     * has since got another current catalog, or a temporary view of that name.
+     */
+    private LogicalPlan withFullName(LogicalPlan part) {
+        Seq<String> name = asScala(
+                        Stream.of(new String[] {VersionCatalog.NAME}, target.namespace(), new String[] {target.name()})
+                                .flatMap(Stream::of)
+                                .toList())
+                .toList();
+        if (part instanceof UnresolvedRelation relation) {
+            var named = relation.copy(name, relation.options(), relation.isStreaming());
+            named.copyTagsFrom(relation);
+            return named;
+        } else if (part instanceof UnresolvedTable table) {
+            return table.copy(name, table.commandName(), table.suggestAlternative());
+        } else if (part instanceof UnresolvedIdentifier identifier) {
+            return identifier.copy(name, identifier.allowTemp());
+        } else if (part instanceof PlanWithUnresolvedIdentifier late) {
+            return late.copy(
+                    late.identifierExpr(),
+                    late.children(),
+                    (computed, children) -> late.planBuilder().apply(name, children));
+        } else if (part instanceof InsertIntoStatement insert) {
+            return insert.copy(
+                    withFullName(insert.table()),
+                    insert.partitionSpec(),
+                    insert.userSpecifiedCols(),
+                    insert.query(),
+                    insert.overwrite(),
+                    insert.ifPartitionNotExists(),
+                    insert.byName());
+        } else if (part instanceof UnresolvedWith with) {
+            requireTargetOutside(with);
+        }
+        List<LogicalPlan> children = new ArrayList<>(asJava(part.children()));
+        children.set(0, withFullName(children.get(0)));
+        return part.withNewChildren(asScala(children).toList());
+    }
+
+    /** Except in an INSERT, Spark would change whichever table the query of that name reads. */
+    private void requireTargetOutside(UnresolvedWith with) {
+        boolean hasOnePart = targetOf(with)
+                .orElseThrow()
+                .exists(part -> part instanceof UnresolvedRelation relation
+                                && relation.multipartIdentifier().size() == 1
+                        || part instanceof PlanWithUnresolvedIdentifier);
+        if (hasOnePart
+                && !(with.child() instanceof InsertIntoStatement)
+                && !(with.child() instanceof PlanWithUnresolvedIdentifier)
+                && with.cteRelations().exists(query -> query._1().equalsIgnoreCase(target.name()))) {
+            throw mistake("%s names both the table to change and a query after WITH. Rename that query."
+                    .formatted(target.name()));
         }
     }
 

@@ -178,6 +178,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 .or(() -> change.map(ChangeProcedures::carryingOut)
                         .or(() -> ViewListing.of(session, parsed))
                         .map(this::callOf))
+                .or(() -> TemporaryViewDrop.of(session, parsed))
                 .orElse(parsed);
     }
 

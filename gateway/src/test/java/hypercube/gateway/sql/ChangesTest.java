@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.internals.SparkInternals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -392,6 +393,31 @@ class ChangesTest {
         assertEquals("public", session.catalog().listDatabases().first().name());
         assertEquals(3, session.catalog().listColumns("public.t").count());
         assertEquals("[12,12]", rows("SELECT (SELECT count(*) FROM hypercube.t), count(*) FROM hypercube.public.t"));
+    }
+
+    /** A change may wait for its turn, while its session takes other requests. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE t.id < 4",
+                "UPDATE t AS a SET note = 'new' WHERE a.id = 1",
+                "WITH t AS (SELECT 20, 3, 'new') INSERT INTO t SELECT * FROM t",
+                "MERGE INTO t USING (SELECT 1 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE",
+                "TRUNCATE TABLE t",
+                "CREATE OR REPLACE TABLE t AS SELECT 1 AS id",
+                "DROP TABLE t"
+            })
+    void aLaterUseDoesNotRedirectAChange(String sql) throws Exception {
+        var parsed = session.sessionState().sqlParser().parsePlan(sql);
+        rows("USE spark_catalog.default");
+        SparkInternals.carryOut((org.apache.spark.sql.classic.SparkSession) session, parsed);
+        assertEquals(first + 4, version("CREATE OR REPLACE TABLE hypercube.t AS SELECT 1 AS id"));
+    }
+
+    @Test
+    void aChangeReachesNoOtherTableThroughACommonTableExpression() {
+        assertRefused(ErrorCode.BAD_SQL, "WITH", "WITH t AS (TABLE spark_catalog.default.other) DELETE FROM t");
+        assertEquals("[12]", rows("SELECT count(*) FROM t"));
     }
 
     private String rowsByVersion() {
