@@ -5,6 +5,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
+import hypercube.store.TableName;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -103,6 +104,13 @@ public final class UserRegistry {
 
     /** Returns the user's new token, which is kept nowhere. Any earlier one stops working. */
     public synchronized String add(User user) throws IOException {
+        if (user.name().equals(TableName.DEFAULT_SCHEMA)
+                && !user.mayDoAnything()
+                && named(user.name()).filter(old -> !old.mayDoAnything()).isEmpty()) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "'%s' cannot be an analyst's name, since everybody's schema has it.".formatted(user.name()));
+        }
         var secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = user.name() + "." + HexFormat.of().formatHex(secret);

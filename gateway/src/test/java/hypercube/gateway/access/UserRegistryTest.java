@@ -71,6 +71,12 @@ class UserRegistryTest {
         }
     }
 
+    @Test
+    void noAnalystIsNamedAfterEverybodysSchema() {
+        assertThrows(CodedException.class, () -> here.add(new User("public", UserRole.ANALYST, 4, 100)));
+        assertEquals(List.of(ann(4, 100)), here.all());
+    }
+
     /** The other change comes after this one has read the user, and before it writes. */
     private void limitAround(Executable other) throws IOException {
         here.change("ann", old -> {
