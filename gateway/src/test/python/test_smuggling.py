@@ -13,7 +13,7 @@ import pyarrow.parquet
 import pytest
 from pyspark.sql import functions as F
 from pyspark.sql.connect import proto
-from pyspark.sql.types import IntegerType, StructType, UserDefinedType
+from pyspark.sql.types import IntegerType, StructType, UserDefinedType, VariantVal
 
 JAVA_TYPE = {"type": "udt", "class": "org.apache.spark.sql.test.ExamplePointUDT", "pyClass": "x", "sqlType": "integer"}
 JAVA_IN_A_UNIT = 'DAY".concat(System.getProperty("user.name")) + "'
@@ -210,3 +210,78 @@ def test_an_honest_slice_of_an_arrow_table_passes(ann, start):
     """Arrow's writer leaves offsets in a slice that belong to none of its rows."""
     table = pyarrow.table({"l": [[str(n)] * (n % 3) for n in range(99)]}).slice(start, 1)
     assert [row.asDict() for row in ann.createDataFrame(table).collect()] == table.to_pylist()
+
+
+NO_KEYS = b"\x01\0\0"
+SEVEN = b"\x0c\x07"
+SEVEN_TWICE_IN_ONE_PLACE = b"\x03\x02\0\0\x02" + SEVEN
+NESTINGS = {
+    "variant": lambda value: value,
+    "array<variant>": lambda value: [None, value],
+    "map<int, struct<a: int, b: variant>>": lambda value: {1: None, 2: (3, value)},
+}
+
+
+@pytest.mark.parametrize("kind", NESTINGS)
+def test_local_rows_with_a_malformed_variant_are_refused(ann, admin, kind):
+    def rows(session, value, metadata):
+        return session.createDataFrame([(NESTINGS[kind](VariantVal(value, metadata)),), (None,)], f"v {kind}")
+
+    for session in (ann, admin):
+        assert "7" in rows(session, SEVEN, NO_KEYS).selectExpr("string(v)").first()[0]
+        for value, metadata in ((SEVEN, b""), (SEVEN_TWICE_IN_ONE_PLACE, NO_KEYS)):
+            with pytest.raises(Exception, match="malformed VARIANT"):
+                rows(session, value, metadata).count()
+
+
+def test_bytes_that_are_read_back_as_a_variant_are_checked(ann, home):
+    def read_back(name, value):
+        parts = F.struct(F.lit(value).alias("value"), F.lit(NO_KEYS).alias("metadata"))
+        ann.range(1).select(parts.alias("v")).write.parquet(f"{home}/{name}")
+        return ann.read.schema("v variant").parquet(f"{home}/{name}")
+
+    sound, malformed = read_back("sound", b"\x03\x01\0\x02" + SEVEN), read_back("malformed", SEVEN_TWICE_IN_ONE_PLACE)
+    for use in ("to_json(v)", "string(v::array<int>)"):
+        assert sound.selectExpr(use).first()[0] == "[7]"
+        with pytest.raises(Exception, match="FAILED_READ_FILE"):
+            malformed.selectExpr(use).collect()
+
+
+def test_no_literal_passes_its_bytes_off_as_a_variant(ann):
+    plan = proto.Plan()
+    plan.root.sql.query = "SELECT typeof(:v) AS kind"
+    literal = plan.root.sql.named_arguments["v"].literal
+    literal.data_type.array.element_type.variant.SetInParent()
+    literal.array.elements.add().binary = SEVEN
+    with pytest.raises(Exception, match="Unsupported Literal Type"):
+        ann.client.to_table(plan, {})
+
+
+def test_use_does_not_let_an_analyst_drop_a_shared_view(gateway, admin, add_user):
+    admin.sql("CREATE VIEW spark_catalog.default.common AS SELECT 42")
+    visitor = gateway.connect(add_user("visitor"))
+    visitor.sql("USE spark_catalog.default")
+    visitor.sql("DROP VIEW IF EXISTS absent")
+    visitor.sql("CREATE TEMPORARY VIEW common AS SELECT 1")
+    visitor.sql("DROP VIEW Common")
+    for statement in ("DROP VIEW common", "DROP VIEW IF EXISTS common", "CREATE OR REPLACE VIEW common AS SELECT 1"):
+        with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+            visitor.sql(statement)
+    assert visitor.table("common").first()[0] == 42
+
+
+def test_the_limit_on_rows_is_told_as_a_refusal(gateway, add_user):
+    frugal = gateway.connect(add_user("frugal", ", estimated_rows => 10"))
+    pairs = "SELECT a.src AS x, b.dst AS y FROM edges a JOIN edges b ON a.dst = b.src"
+    for query in (pairs, f"SELECT (SELECT sum(x ^ y) FROM ({pairs}))", "SELECT * FROM edges WHERE src NOT IN (SELECT dst FROM edges)"):
+        with pytest.raises(Exception, match=r"^\[FORBIDDEN] The query would shuffle"):
+            frugal.sql(query).collect()
+    with pytest.raises(Exception, match=r"^\[FORBIDDEN] The query would shuffle"):
+        frugal.sql(pairs).selectExpr("x", "(x + y) % 3 AS k").groupBy("x").pivot("k").count().columns
+
+
+def test_a_query_that_fails_while_a_schema_is_found_is_audited_as_failed(gateway, ann):
+    with pytest.raises(Exception, match="DIVIDE_BY_ZERO"):
+        ann.table("edges").selectExpr("src", "1 / dst AS k").groupBy("src").pivot("k").count().columns
+    lines = [line for line in gateway.audit() if (line["user"], line["action"]) == ("ann", "explain")]
+    assert lines[-1]["status"] == "failed"

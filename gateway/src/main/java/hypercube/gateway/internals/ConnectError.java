@@ -11,6 +11,7 @@ import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.sparkproject.connect.google_protos.rpc.ErrorInfo;
 import org.sparkproject.connect.grpc.Metadata;
 import org.sparkproject.connect.grpc.Status;
+import org.sparkproject.connect.grpc.StatusRuntimeException;
 import org.sparkproject.connect.grpc.protobuf.StatusProto;
 import org.sparkproject.connect.protobuf.InvalidProtocolBufferException;
 import scala.Option;
@@ -26,6 +27,14 @@ public final class ConnectError {
         return infoIn(status, trailers)
                 .map(info -> session.flatMap(known -> keptBy(known, info)).orElseGet(() -> describedBy(info, status)))
                 .or(() -> Optional.ofNullable(status.getCause()));
+    }
+
+    /** A refusal as it is sent. Without the trailers, PySpark would bury the message in gRPC's own text. */
+    public static StatusRuntimeException of(Status kind, CodedException why) {
+        Status status = kind.withDescription(why.getMessage()).withCause(why);
+        return status.asRuntimeException(
+                StatusProto.toStatusRuntimeException(StatusProto.fromStatusAndTrailers(status, null))
+                        .getTrailers());
     }
 
     /** What Spark has said of the exception. */

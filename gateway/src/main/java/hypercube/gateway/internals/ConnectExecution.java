@@ -113,11 +113,7 @@ public final class ConnectExecution {
     /** Answers the client at once, unless Spark has done so. Whatever the thread answers later is lost. */
     public void fail(CodedException why) {
         try {
-            holder.responseObserver()
-                    .onError(Status.RESOURCE_EXHAUSTED
-                            .withDescription(why.getMessage())
-                            .withCause(why)
-                            .asRuntimeException());
+            holder.responseObserver().onError(ConnectError.of(Status.RESOURCE_EXHAUSTED, why));
         } catch (IllegalStateException answered) {
             // The first answer stands.
         }

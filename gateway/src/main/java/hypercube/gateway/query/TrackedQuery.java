@@ -1,5 +1,6 @@
 package hypercube.gateway.query;
 
+import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.report.OperatorReport;
 import hypercube.core.report.QueryEstimate;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** What is known of one query or load, from its arrival until after its end. Any thread may ask. */
@@ -70,6 +72,7 @@ public final class TrackedQuery {
 
     private volatile BooleanSupplier answered = () -> false;
     private volatile BooleanSupplier writing = () -> false;
+    private volatile Consumer<CodedException> tellRefusal = why -> {};
     private volatile State state = State.QUEUED;
     private volatile Duration queued;
     private volatile Duration took;
@@ -216,6 +219,11 @@ public final class TrackedQuery {
         this.answered = answered;
     }
 
+    /** For a query whose client would otherwise get whichever of Spark's errors the refusal causes. */
+    public void tellRefusalTo(Consumer<CodedException> client) {
+        tellRefusal = client;
+    }
+
     /** Waits for a query that has only to tidy up, so that a client with all its rows is not told that it runs. */
     public void awaitEndIfAnswered() throws InterruptedException {
         if (answered.getAsBoolean()) {
@@ -321,10 +329,12 @@ public final class TrackedQuery {
 
     /** Hears from the engine that the rows which are about to move would pass the user's limit. */
     void refuse(long rows) {
-        stop(
+        var why = new CodedFailure(
                 ErrorCode.FORBIDDEN,
                 "The query would shuffle at least %,d rows, and the limit of %s is %,d. EXPLAIN says how to ship fewer."
                         .formatted(rows, request.user().name(), request.user().estimatedRows()));
+        tellRefusal.accept(why.exception());
+        stopped.complete(why);
         failIfStopped();
     }
 
@@ -339,6 +349,7 @@ public final class TrackedQuery {
         }
         // A query that is remembered must not keep its execution's responses alive.
         answered = () -> false;
+        tellRefusal = why -> {};
     }
 
     private void await(Duration wait, BooleanSupplier done) throws InterruptedException {

@@ -42,6 +42,7 @@ final class ConnectServer {
                 .addService(ConnectService.start(spark));
         server.intercept(new FlowControlInterceptor());
         // Spark's failures are kept by a session, whose user is known only after authentication.
+        server.intercept(new InlineFailureInterceptor());
         server.intercept(new ErrorCodeInterceptor(spark));
         SessionArtifacts.hideFromOtherJobs(spark);
         server.intercept(new RepeatedNamesInterceptor());

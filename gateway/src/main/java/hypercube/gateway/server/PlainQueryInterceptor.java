@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.query.QueryLifecycle;
@@ -7,11 +8,13 @@ import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -57,10 +60,22 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         INLINE.set(runs);
         try {
             request.run();
+        } catch (Throwable thrown) {
+            failInline(() -> thrown);
+            throw thrown;
         } finally {
             INLINE.remove();
             runs.forEach(QueryLifecycle::succeed);
         }
+    }
+
+    /** Ends the queries of the request that this thread answers itself. Empty if there are none, and otherwise the reason. */
+    static Optional<CodedException> failInline(Supplier<Throwable> thrown) {
+        Optional<CodedException> why = Optional.empty();
+        for (var runs = INLINE.get(); runs != null && !runs.isEmpty(); ) {
+            why = Optional.of(runs.remove(0).fail(thrown.get()));
+        }
+        return why;
     }
 
     @Override
@@ -83,6 +98,7 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         Consumer<QueryLifecycle> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
         admit(plan, execution.id(), "query", execution.sql(), run -> {
             run.query().answeredWhen(execution::isAnswered);
+            run.query().tellRefusalTo(execution::fail);
             // The limit ends with the thread.
             run.limitPlanning();
             ENDINGS.execute(() -> endWithIt.accept(run));
