@@ -8,9 +8,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 
 - [A cancelled task left a spill on the disk for good](bug-abandoned-spills.md)
 - [`accept-loss` gave up the only image of the file tree](bug-accept-loss-gives-up-the-only-image.md)
+- [After `accept-loss` the NameNode could stay in safe mode for ever](bug-accepted-loss-stays-in-safe-mode.md)
 - [A machine that was cut off used up the retry budget with other executors' outputs](bug-accusation-with-small-cells.md)
 - [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
+- [An analyst could fill the store, and so stop the day's load](bug-analyst-fills-store.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
+- [Operators could not reach the tables of an analyst named public](bug-analyst-named-public.md)
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [Two analysts' tasks declined each other's slots for eight minutes](bug-analysts-swap-no-slots.md)
 - [An append stored the account 0042 as 42](bug-append-drops-leading-zeros.md)
@@ -19,6 +22,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`backup` copied damage, and `restore` reported a restore that it had not made](bug-backup-and-restore-pass-over-damage.md)
 - [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
 - [A bad value in SET blocked the session](bug-bad-setting-blocks-session.md)
+- [A barrier stage cannot read a join's RDD](bug-barrier-over-join-fails.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
 - [`reverse` read a BINARY as text](bug-binary-reversed-as-text.md)
 - [A cell's blocks were joined while another task read them](bug-blocks-joined-under-a-reader.md)
@@ -29,7 +33,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join in place never ended after executors had arrived](bug-broadcast-tasks-decline-for-ever.md)
 - [The rows of a layout's building that broke off were in no count](bug-broken-building-not-counted.md)
 - [A broken fetch from a small mapper was paid from a budget that had no reserve for it](bug-broken-fetch.md)
+- [A broken layout was reported only once](bug-broken-layout-reported-once.md)
 - [A query that nobody had cancelled ended with "The query was cancelled."](bug-busy-executor-cancels-night.md)
+- [A cached DataFrame mixed two choices after two executors were lost](bug-cache-mixes-two-choices.md)
 - [One session's cache gave others the rows of a removed result](bug-cache-outlives-result.md)
 - [A cached DataFrame with a draw over a join of files was computed again if a query used it twice](bug-cached-draw-drawn-again.md)
 - [A cached table made new queries fail after a load](bug-cached-table-keeps-old-columns.md)
@@ -44,9 +50,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A single cell joined on the wrong column of a window](bug-cell-reads-wrong-column.md)
 - [One loss could exhaust a single cell whose second fetch was still under way](bug-cell-started-beside-its-fetch.md)
 - [The command line refused `WITH ... INSERT`](bug-change-after-with-refused.md)
+- [Two lost executors mixed two versions of a shuffle](bug-changed-map-output-overlooked.md)
 - [A join lost rows if a Java function gave another key each time](bug-changing-function-is-believed.md)
 - [Two changing queries could be taken for equal](bug-changing-queries-taken-for-equal.md)
 - [A night's check ran a job that nothing could stop](bug-check-runs-a-job.md)
+- [The fault checker excused what the promises do not](bug-checker-excused-too-much.md)
 - [A query with to_date('yesterday') got a copy of another's result](bug-clock-query-is-copied.md)
 - [A closed peer endpoint still answered](bug-closed-peer-still-answers.md)
 - [`cluster up` hid the loads of the embedded store](bug-cluster-up-hides-embedded-store.md)
@@ -54,6 +62,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
 - [A colon in a result's name failed its query at a URL](bug-colon-in-result-name.md)
 - [A comment became a part of a variable](bug-comment-becomes-part-of-variable.md)
+- [The common type of a long decimal dropped digits](bug-common-type-drops-digits.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
 - [A table with a computed name could declare CHAR and VARCHAR columns](bug-computed-name-allows-char.md)
 - [A change to a table with a computed name was forbidden](bug-computed-name-is-forbidden.md)
@@ -77,6 +86,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The first rows of a CSV file were taken for its title or its header](bug-csv-first-rows-lost.md)
 - [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
 - [A row of identifiers, and a table of dates, were left out](bug-csv-identifiers-and-dated-rows-lost.md)
+- [The margin of a pandas pivot table loaded as a row](bug-csv-margins-loaded-as-rows.md)
 - [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
 - [Three refusals named options that did not work](bug-csv-named-options-failed.md)
 - [One file's notation changed another's amounts and dates](bug-csv-notation-crosses-files.md)
@@ -95,11 +105,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Functions read beyond a cut character](bug-cut-characters.md)
 - [One cut link holds a join for as long as the cut lasts](bug-cut-link-holds-query.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
+- [A report of damage was lost if no NameNode led](bug-damage-reported-while-nobody-leads.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [A disk that damaged a cell's files gave the code `FAILED`](bug-damaged-cell-is-plain-failure.md)
 - [With three storage machines, a damaged copy was never mended](bug-damaged-copy-never-mended.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](bug-damaged-footer-invents-rows.md)
 - [Two kinds of damaged Parquet file were loaded](bug-damaged-parquet-is-loaded.md)
+- [A load did not name a damaged Parquet file](bug-damaged-parquet-is-not-named.md)
 - [Damage to Spark's own scratch files gave wrong answers](bug-damaged-scratch-files.md)
 - [A damaged index of a shuffle lost rows, and a short spill stopped a query for good](bug-damaged-shuffle-index.md)
 - [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
@@ -149,12 +161,16 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On another site's HDFS, a deposed NameNode hid loads and input](bug-foreign-hdfs-deposed-namenode.md)
 - [`expire` deleted versions that it was told to keep](bug-fraction-cut-to-whole-number.md)
 - [A fraction was rounded to fit a wide decimal](bug-fraction-rounded-to-wide-decimal.md)
+- [1.4 found the key 1 in a map and in a PIVOT](bug-fraction-takes-keys-type.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
 - [One coordinator that could not start kept the cluster down](bug-full-disk-blocks-cold-start.md)
 - [A disk that had been full left a NameNode without images](bug-full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
+- [On another site's HDFS, a gateway accepted a revoked token and missed results](bug-gateway-reads-at-deposed-namenode.md)
+- [A coordinator that was given up while it ran replaced the survivors' log](bug-given-up-coordinator-keeps-running.md)
 - [A coordinator that had been given up stopped the cluster when it returned](bug-given-up-coordinator-returns.md)
 - [Giving up an old manifest broke a live table's statements](bug-given-up-old-manifest.md)
+- [A later block's grid outgrew its query's bound](bug-grid-outgrows-bound.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
 - [Half a line of the audit log spoilt the next](bug-half-an-audit-line.md)
@@ -175,10 +191,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
+- [JDBC could not read `SELECT a.id, b.id`](bug-jvm-client-refuses-repeated-names.md)
 - [A worker that lost a kept cell's file failed the query](bug-kept-cell-unreadable.md)
 - [A join whose key read two earlier tables became a Cartesian product](bug-key-from-two-tables.md)
 - [A killed night went on saying that it ran](bug-killed-night-says-running.md)
 - [With Kryo, every query failed](bug-kryo-fails-every-query.md)
+- [One large partition filled a gateway's heap before it was counted](bug-large-partition-fills-gateway.md)
 - [Iceberg's readers misread old rows after a decimal's scale had grown](bug-larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
 - [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
@@ -197,6 +215,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors were fetched outside any budget](bug-looked-up-rows-pass-estimate.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
+- [`cluster accept-loss` succeeded although the cluster went on waiting](bug-loss-half-accepted.md)
 - [A store that was copied without its dot files answered wrongly after damage](bug-lost-checksum-files.md)
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
@@ -205,6 +224,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A change of master during a release stranded executors, and queries hung](bug-lost-release-strands-executors.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
 - [A comparison with text that is not UTF-8 missed its rows](bug-malformed-literal-skips-rows.md)
+- [A malformed VARIANT ended a gateway, or spoilt a table's file](bug-malformed-variant.md)
 - [A table of 124,000 files took no more rows](bug-many-files-refused.md)
 - [A join's RDD had no reserve after a typed `map`](bug-mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
@@ -212,7 +232,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A MERGE dropped the column that it was told to add](bug-merge-evolution-ignored.md)
 - [The migration recorded a damaged copy's checksum for good](bug-migration-trusts-one-copy.md)
 - [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
+- [A table's name could not have the time in it](bug-name-with-the-time-in-it.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
+- [An outer join on a range lost and doubled rows, without a fault](bug-nested-loop-chooses-twice.md)
 - [An acknowledged NULL inside a struct became 0](bug-nested-not-null.md)
 - [A correlated subquery confused spellings within nested values](bug-nested-outer-spellings.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
@@ -227,6 +249,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [In a night, OFFSET and first() read an ordered LIMIT in the order of a key](bug-night-offset-of-a-laid-out-limit.md)
 - [Cells and layouts left Spark no memory](bug-night-out-of-heap.md)
 - [In a night, `rand()` in a join's condition failed the query](bug-night-rand-in-a-join.md)
+- [A resumed night refused the result of an unchanged DataFrame](bug-night-refuses-equal-dataframe.md)
 - [An analyst's file in a night ran with the rights of the operator who started the night](bug-night-runs-analysts-commands.md)
 - [In a night, a comparison with a scalar subquery lost rows at a change of the clocks](bug-night-subquery-at-clock-change.md)
 - [In a night, a subquery that Spark had copied made its arbitrary choice twice](bug-night-subquery-chooses-twice.md)
@@ -256,8 +279,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
 - [A `--param` met DECIMAL and FLOAT columns as a DOUBLE](bug-parameter-meets-number-as-double.md)
 - [A parameter's text was read as a variable](bug-parameter-read-as-variable.md)
+- [`amount * :rate` broke a recursive WITH and `stack`](bug-parameter-result-breaks-recursion.md)
 - [An append of Parquet files merged two folders](bug-parquet-append-merged-folders.md)
 - [Durations in different units were mixed in one column](bug-parquet-durations-mix-units.md)
+- [A damaged page header changed a load's values](bug-parquet-page-header.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
 - [The test of the planning limit failed on a fast machine](bug-parsing-test-finishes-in-time.md)
@@ -270,11 +295,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A PIVOT over `session_window` gave overlapping sessions](bug-pivot-splits-sessions.md)
 - [A view of a pivot had one version's columns and another's rows](bug-pivot-view-mixes-versions.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
+- [A plain query's refusal had the wrong code, or was audited as complete](bug-plain-query-hides-its-refusal.md)
 - [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
 - [Five or more positional parameters got each other's values](bug-positional-parameters-mixed-up.md)
 - [Printing altered results](bug-printed-rows-altered.md)
 - [A command could wait for ever after its query had ended](bug-progress-watcher-waits-for-ever.md)
 - [The guard against a deadlock of the Python tests had no effect](bug-python-tests-deadlock.md)
+- [Loads, statements and the kernel's kills escaped the quarantine](bug-quarantine-has-gaps.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
 - [A remote `randomSplit` of a join lost and repeated rows beside `TIMESTAMP 'now'`](bug-random-split-of-a-parsed-clock.md)
@@ -282,15 +309,18 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
+- [The parts of `randomSplit` overlapped under a LIMIT, and above a stored join](bug-random-split-under-a-limit.md)
 - [A WITH with rand() lost columns that were still read](bug-random-with-loses-columns.md)
 - [A frame of months or days had the wrong rows](bug-range-frame-never-moves-back.md)
 - [A RANGE offset was rounded to the type of the key](bug-range-offset-rounded.md)
 - [A RANGE offset lost its unit, or was added as a FLOAT](bug-range-offset-takes-keys-type.md)
 - [The parts of `randomSplit` over a join's RDD could overlap](bug-rdd-random-split-overlaps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
+- [A user who may write nowhere missed input while two NameNodes claimed to lead](bug-read-only-user-misses-input.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
 - [A block that was closed by a recovery did not survive a loss of power](bug-recovered-close-is-not-synced.md)
 - [On another site's HDFS, a block that a recovery closed was not synced](bug-recovered-close-on-another-hdfs.md)
+- [One lost executor repeated and lost rows above a recursion or `aes_encrypt`](bug-recursion-and-encryption-lose-rows.md)
 - [A reduced query got a bound in place of its exact estimate](bug-reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
@@ -303,6 +333,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A damaged copy was deleted on the strength of two unread ones](bug-repair-trusts-unread-copies.md)
 - [A backup that had succeeded was reported as bad input](bug-repeated-backup-finds-its-own-folder.md)
 - [A load was acknowledged, and its version did not exist](bug-repeated-rename-is-acknowledged-unsaved.md)
+- [A `df.write` that was run again doubled or lost rows](bug-repeated-write-doubles-rows.md)
+- [`INSERT ... REPLACE WHERE` was refused for a wrong reason](bug-replace-where-is-forbidden.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
 - [A stock client's request hung at a gateway that was cut off from the cluster](bug-request-hangs-at-cut-off-gateway.md)
@@ -340,6 +372,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell lost its session at its second failover](bug-shell-lost-at-second-failover.md)
 - [After a failover the shell read another gateway's view](bug-shell-reads-older-global-view.md)
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
+- [A shell stopped at a failover for something that it no longer had](bug-shell-stopped-by-its-past.md)
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
 - [`since` invented a total of outside rows](bug-since-invents-outside-total.md)
@@ -357,11 +390,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sort after the last join was in no estimate](bug-sort-outside-estimate.md)
 - [Sound Parquet files from DuckDB and pyarrow were refused](bug-sound-parquet-refused.md)
 - [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](bug-sparks-unsafe-optimisations.md)
+- [A remote query loses a checkpoint that its program has dropped](bug-sql-loses-dropped-checkpoint.md)
 - [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
+- [Stored rows that could be computed again failed their query](bug-stage-not-computed-again.md)
 - [A load into a restored store could not be read](bug-stale-checksum-of-given-up-manifest.md)
 - [An `UPDATE` or a `MERGE` that named `_version` failed](bug-statement-names-hidden-column.md)
+- [The status suggested formatting a cluster that had data, and misnamed a safe mode](bug-status-gives-wrong-advice.md)
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
 - [A cancelled task's stop arrived late, and could cost its executor](bug-stop-arrives-late.md)
+- [A gateway whose driver had stopped gave PySpark an error without a code](bug-stopped-driver-has-no-code.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
@@ -371,6 +408,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`cluster up` left the embedded store's pins and results behind](bug-takeover-drops-pins-and-results.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
 - [A quoted account number matched its neighbours](bug-text-meets-decimal-as-double.md)
+- [The third loss of a layout's member failed a query](bug-third-loss-of-a-layout.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](bug-time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
@@ -398,6 +436,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
+- [USE let an analyst change another catalog](bug-use-redirects-a-change.md)
 - [A variable's value hid the rest of its line](bug-variable-begins-a-comment.md)
 - [The value of a variable escaped from a comment](bug-variable-escapes-from-comment.md)
 - [The variance of huge values was NaN](bug-variance-overflows-to-nan.md)
@@ -415,7 +454,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A single cell was sized by the average row](bug-wide-survivors.md)
 - [The store told Spark that wide tables were small](bug-wide-tables-in-sparks-joins.md)
 - [A sound file with a wrong `.crc` was refused in a read-only store](bug-wrong-crc-in-read-only-store.md)
+- [A wrong cluster file made a coordinator of a machine without data](bug-wrong-file-promotes-worker.md)
 - [A self-join over XML with one bad value lost rows](bug-xml-self-join.md)
+- [Members of ZooKeeper kept different data under the same numbers](bug-zookeepers-keep-different-data.md)
 
 ## Design decisions, measurements and checks
 
@@ -535,6 +576,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
 - [Timing the build with narrow indexes](timing-the-narrow-indexes.md)
 - [Errors are known by their types](typed-errors.md)
+- [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [Joins and stages on nights that nobody has tuned for](unseen-nights.md)
 - [Groups, sorts and windows over batches](vector-grouping.md)
 - [Joins as vector operators](vector-joins.md)
