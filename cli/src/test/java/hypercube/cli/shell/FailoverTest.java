@@ -60,7 +60,7 @@ class FailoverTest {
     private static Client withLostGlobalView;
     private static Client withIndirectGlobalView;
     private static Client withAPast;
-    private static Client withViewOfDroppedTable;
+    private static Client withViewOfDeletedFile;
     private static Client bystander;
     private static String valuesBefore;
     private static CompletableFuture<String> interrupted;
@@ -132,11 +132,12 @@ class FailoverTest {
         Files.writeString(days.resolve("wednesday.csv"), "wednesday");
         operator.ask(load("t", "x\n2\n", true) + load("u", "x,y\n1,2\n", false));
 
-        operator.ask("CREATE TABLE brief AS SELECT 1 AS x");
-        withViewOfDroppedTable =
-                new Client("CREATE TEMP VIEW v AS SELECT 2 AS x; CREATE OR REPLACE TEMP VIEW v AS SELECT x FROM brief");
-        withAPast =
-                new Client("CREATE TEMP VIEW v AS SELECT x FROM brief; DROP VIEW v; DROP TABLE brief; DECLARE n = 7");
+        Path brief = Files.writeString(folder.resolve("brief.csv"), "1");
+        String viewOfBrief =
+                "CREATE OR REPLACE TEMP VIEW v (x INT) USING csv OPTIONS (path '%s')".formatted(brief.toUri());
+        withViewOfDeletedFile = new Client("CREATE TEMP VIEW v AS SELECT 2 AS x;" + viewOfBrief);
+        withAPast = new Client(viewOfBrief + "; DROP VIEW v; DECLARE n = 7");
+        Files.delete(brief);
 
         bystander = new Client("SELECT 1");
         withIndirectGlobalView = new Client("EXECUTE IMMEDIATE 'CREATE GLOBAL TEMP VIEW the' || 'irs AS SELECT 1'");
@@ -164,7 +165,7 @@ class FailoverTest {
     @Test
     void onlyWhatASessionStillHasMustBeMadeAgain() {
         assertEquals("7", withAPast.ask("SELECT n"));
-        String message = assertThrows(CodedException.class, () -> withViewOfDroppedTable.ask("SELECT x FROM v"))
+        String message = assertThrows(CodedException.class, () -> withViewOfDeletedFile.ask("SELECT x FROM v"))
                 .getMessage();
         assertTrue(message.contains("cannot be made again") && message.contains("brief"), message);
     }
