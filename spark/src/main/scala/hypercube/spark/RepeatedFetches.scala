@@ -4,11 +4,19 @@ import java.util.Properties
 
 import scala.collection.mutable
 
-import hypercube.core.error.ErrorCode
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.estimate.{FetchReason, ShuffleReads}
-import org.apache.spark.{ExecutorLostFailure, Resubmitted, SparkContext, Success}
+import org.apache.spark.{
+  ExceptionFailure,
+  ExecutorLostFailure,
+  Resubmitted,
+  SparkContext,
+  SparkThrowable,
+  Success,
+  TaskEndReason
+}
 import org.apache.spark.scheduler._
-import org.apache.spark.sql.hypercube.ShuffleFiles
+import org.apache.spark.sql.hypercube.{ShuffleFiles, SparkSchedulerState}
 
 /**
  * Charges a query for what Spark's tasks fetch from its shuffles again, after a failure or a loss, and stops the query when
@@ -20,7 +28,7 @@ import org.apache.spark.sql.hypercube.ShuffleFiles
  */
 private final class RepeatedFetches(context: SparkContext, watchOf: Properties => Option[QueryStats])
     extends SparkListener {
-  import RepeatedFetches.Stage
+  import RepeatedFetches.{mistakeIn, Stage}
 
   /** The tasks of a failed attempt go on, so a stage is kept until its job ends. */
   private val stages = mutable.Map.empty[Int, Stage]
@@ -58,6 +66,7 @@ private final class RepeatedFetches(context: SparkContext, watchOf: Properties =
     if rows > 0
   } {
     if (stage.watch.listener.grant(rows, FetchReason.Recovery)) stage.granted(task.taskInfo.taskId) = rows
+    else if (stage.mistake.nonEmpty) stage.mistake.foreach(new SparkSchedulerState(context).failStage(task.stageId, _))
     else {
       val reason =
         s"[${ErrorCode.SLACK_EXHAUSTED}] Fetching the rows of one of Spark's shuffles once more would " +
@@ -68,6 +77,7 @@ private final class RepeatedFetches(context: SparkContext, watchOf: Properties =
 
   override def onTaskEnd(task: SparkListenerTaskEnd): Unit =
     for (stage <- stages.get(task.stageId) if task.reason != Resubmitted) {
+      stage.mistake = stage.mistake.orElse(mistakeIn(task.reason))
       val metrics = Option(task.taskMetrics).map(_.shuffleReadMetrics)
       val attempt =
         ShuffleReads.Attempt(metrics.fold(0L)(_.recordsRead), isKnown = !task.reason.isInstanceOf[ExecutorLostFailure])
@@ -79,6 +89,16 @@ private final class RepeatedFetches(context: SparkContext, watchOf: Properties =
 
 private object RepeatedFetches {
 
+  /** SQL's classes of errors in cardinalities, in data and in constraints, and that of `raise_error`. */
+  private val MistakenStates: Set[String] = Set("21", "22", "23", "P0")
+
+  private def mistakeIn(end: TaskEndReason): Option[Throwable] =
+    Some(end).collect { case failure: ExceptionFailure => failure.exception }.flatten.filter {
+      case ours: CodedException => ours.code == ErrorCode.BAD_SQL
+      case sparks: SparkThrowable => Option(sparks.getSqlState).exists(state => MistakenStates(state.take(2)))
+      case _ => false
+    }
+
   /**
    * @param work the shuffle that it writes, or else its own number
    * @param meanRows what one of its tasks reads from shuffles
@@ -87,5 +107,8 @@ private object RepeatedFetches {
 
     /** By running task, the rows that it may fetch again. */
     val granted: mutable.Map[Long, Long] = mutable.Map.empty
+
+    /** An error of the query's own that a task has met. Another run would meet it again. */
+    var mistake: Option[Throwable] = None
   }
 }

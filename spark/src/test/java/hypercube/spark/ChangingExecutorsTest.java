@@ -553,6 +553,20 @@ class ChangingExecutorsTest {
         assertTrue(failure.getMessage().contains("[SLACK_EXHAUSTED]"), failure::toString);
     }
 
+    @Test
+    void ifTheQuerysOwnErrorMadeItFetchAgainThatIsWhatItReports() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        UDF1<Long, Long> zeroTwice = id -> {
+            var task = TaskContext.get();
+            Eventually.holds("the task is stopped", () -> task.attemptNumber() < 2 || task.isInterrupted());
+            return 0L;
+        };
+        spark.udf().register("zero_twice", zeroTwice, DataTypes.LongType);
+        var sql = "SELECT 1 / zero_twice(a.id + b.id) FROM range(5000) a LEFT JOIN range(5000) b ON b.id = 4999 - a.id";
+        var failure = assertThrows(Exception.class, () -> Outcome.of(spark, sql));
+        assertTrue(failure.getMessage().startsWith("[DIVIDE_BY_ZERO]"), failure::toString);
+    }
+
     /** The one split prefers the executor with the bad disk, which is idle, and two sound ones could read it instead. */
     @Test
     void whatADiskDamagesEachTimeIsComputedOnAnother() {

@@ -108,6 +108,10 @@ final class SparkSchedulerState(context: SparkContext) {
 
   def preferredHosts(rdd: RDD[_], partition: Int): Seq[String] = context.getPreferredLocs(rdd, partition).map(_.host)
 
+  /** As if the last attempt at one of its tasks had failed with the error. */
+  def failStage(stage: Int, error: Throwable): Unit = context.dagScheduler
+    .taskSetFailed(new TaskSet(Array.empty, stage, 0, 0, null, 0, None), error.toString, Some(error))
+
   def newShuffleId(): Int = context.newShuffleId()
 
   /** Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again. */
