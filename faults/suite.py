@@ -1,14 +1,12 @@
 """The short runs that testing/run makes, by name. Each starts a cluster of its own, on cores of its own."""
 
-# This check prints what it finds and fails no build, since the known issue stage-not-computed-again breaks it in some runs.
-UNCOUNTED = "--uncounted what_can_be_computed_again_is"
 RUNS = {
-    "layered": f"layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor {UNCOUNTED}",
-    "strike": f"strike --seed 1 --machines 4 --transfers 300000 --seconds 80 {UNCOUNTED}",
-    "layouts": f"layouts --seed 1 --machines 4 --transfers 100000 --faults 3 --kinds kill_executor {UNCOUNTED}",
+    "layered": "layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor",
+    "strike": "strike --seed 1 --machines 4 --transfers 300000 --seconds 80",
+    "layouts": "layouts --seed 1 --machines 4 --transfers 100000 --faults 3 --kinds kill_executor",
     "ledger": "ledger",
     # This seed aims both faults at a query that is joining.
-    "strike-one-core": f"strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor {UNCOUNTED}",
+    "strike-one-core": "strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor",
     "succession": "succession --machines 4 --transfers 100000",
     "deposed": "deposed --seed 1 --machines 4 --transfers 100000 --faults 1 --kinds depose_namenode_in_safe_mode",
     "selftest": "selftest",
