@@ -6,7 +6,7 @@
 
 **Cause.** Spark's nested loop runs its streamed input twice, for the pairs and for the lone broadcast rows. Rows leave a shuffle in another order each time, so the choice fell otherwise. A Cartesian product has the same flaw.
 
-**Fix.** `ShuffleBeforeRereadingChoice` puts a shuffle between the choice and the join.
+**Fix.** `ShuffleBeforeRereadingChoice` puts a shuffle between the choice and the join. A second tester found that `mapInPandas` was not taken for a choice, which it now is, like `mapPartitions` (`SparkFixesTest.orOfEachPartition`).
 
 **Test.** `SparkFixesTest.aNestedLoopSeesOneChoiceOfItsInput` and `forThatItShufflesAnInputThatChooses`.
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapGroupsFunction;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -195,6 +196,14 @@ class SparkFixesTest {
                 .groupByKey((MapFunction<Long, Long>) id -> id % 7, Encoders.LONG())
                 .mapGroups((MapGroupsFunction<Long, Long, Long>) (key, ids) -> ids.next(), Encoders.LONG());
         assertTrue(hasChecksums(firsts.repartition(11, firsts.col("value"))));
+    }
+
+    @Test
+    void orOfEachPartition() {
+        fixed.conf().set("spark.sql.adaptive.enabled", false);
+        var some =
+                fixed.range(0, 99, 1, 2).mapPartitions((MapPartitionsFunction<Long, Long>) ids -> ids, Encoders.LONG());
+        assertTrue(hasChecksums(some.repartition(11, some.col("value"))));
     }
 
     private static boolean hasChecksums(Dataset<?> query) {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.GatewaySetting;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.util.List;
@@ -61,6 +62,7 @@ class RepeatedWritesTest {
         hundredRows(() -> FileUtils.copyDirectory(out, crashed)).parquet(out.toString());
         hundredRows(() -> {}).parquet(crashed.toString());
         assertEquals(100, spark.read().parquet(crashed.toString()).count());
+        assertEquals(100, spark.read().parquet(crashed + "/*").count());
         assertTrue(new File(crashed, "_SUCCESS").exists());
     }
 
@@ -83,6 +85,20 @@ class RepeatedWritesTest {
         var write = hundredRows(() -> FileUtils.cleanDirectory(out));
         assertThrows(FileNotFoundException.class, () -> write.parquet(out.toString()));
         assertEquals(List.of(), List.of(out.list()));
+    }
+
+    @Test
+    void aWriteThatHasPublishedItsRowsSucceedsAlthoughItsMarkCannotBeWritten() {
+        hundredRows(() -> FileUtils.forceMkdir(new File(out, "_SUCCESS"))).parquet(out.toString());
+        assertEquals(100, spark.read().parquet(out.toString()).count());
+    }
+
+    @Test
+    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
+    void ofTwoOverwritesAtOnceOnlyOneRemains(@TempDir File other) {
+        hundredRows(() -> {}).parquet(other.toString());
+        hundredRows(() -> FileUtils.copyDirectory(other, out)).mode("overwrite").parquet(out.toString());
+        assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
     }
 
     @Test

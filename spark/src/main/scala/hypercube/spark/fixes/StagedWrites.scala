@@ -2,11 +2,13 @@ package hypercube.spark.fixes
 
 import java.io.FileNotFoundException
 
+import scala.util.Try
+
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
-import org.apache.spark.internal.io.{FileNameSpec, HadoopMapReduceCommitProtocol}
+import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMapReduceCommitProtocol}
 
 /**
  * Has a DataFrame's `write` publish exactly the files that its tasks have reported, from a folder of its own.
@@ -17,22 +19,34 @@ import org.apache.spark.internal.io.{FileNameSpec, HadoopMapReduceCommitProtocol
 final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolean)
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
 
-  /** It is given no file. */
+  private def ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
+
+  /** A reader's wildcard matches even a hidden folder, and skips only what is hidden within it. */
+  @transient override protected lazy val stagingDir: Path = new Path(ownFolder, "_files")
+
+  /** It is given no file, and only makes the mark of success. */
   override protected def setupCommitter(task: TaskAttemptContext): OutputCommitter =
-    new FileOutputCommitter(stagingDir, task)
+    new FileOutputCommitter(ownFolder, task)
 
   override def newTaskTempFile(task: TaskAttemptContext, partition: Option[String], name: FileNameSpec): String =
     newTaskTempFileAbsPath(task, partition.fold(path)(new Path(path, _).toString), name)
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
-    val files = stagingDir.getFileSystem(job.getConfiguration)
-    val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
+    val files = ownFolder.getFileSystem(job.getConfiguration)
+    lazy val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
     for (lost <- reported.find(file => !present(new Path(file).getName)))
       throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
     super.commitJob(job, tasks)
-    val marksSuccess = job.getConfiguration.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)
-    if (marksSuccess && !replacesPartitions)
-      files.create(new Path(path, FileOutputCommitter.SUCCEEDED_FILE_NAME)).close()
+    val mark = new Path(ownFolder, FileOutputCommitter.SUCCEEDED_FILE_NAME)
+    // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
+    if (!replacesPartitions) Try(files.rename(mark, new Path(path, mark.getName)))
+    tidy(job)
   }
+
+  override def abortJob(job: JobContext): Unit = tidy(job)
+
+  private def tidy(job: JobContext): Unit =
+    Try(ownFolder.getFileSystem(job.getConfiguration).delete(ownFolder, true)).failed
+      .foreach(logWarning(s"$ownFolder could not be deleted", _))
 }

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanExec, QueryStag
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
-import org.apache.spark.sql.execution.python.{FlatMapCoGroupsInBatchExec, FlatMapGroupsInBatchExec}
+import org.apache.spark.sql.execution.python.{FlatMapCoGroupsInBatchExec, FlatMapGroupsInBatchExec, MapInBatchExec}
 import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, WordExchangeExec}
 import org.apache.spark.sql.types.DoubleType
 
@@ -77,6 +77,7 @@ private object ChecksumUnrepeatableShuffles {
   def varies(operator: SparkPlan): Boolean = operator match {
     case _: GlobalLimitExec | _: LocalLimitExec => true
     case _: MapGroupsExec | _: CoGroupExec | _: FlatMapGroupsInBatchExec | _: FlatMapCoGroupsInBatchExec => true
+    case _: MapPartitionsExec | _: MapInBatchExec => true
     case groups: BaseAggregateExec if choosesASpelling(groups) => true
     case cache: InMemoryTableScanExec => !Repeatability.isRepeatable(cache.relation)
     case loop: UnionLoopExec =>
