@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import javax.management.JMException;
@@ -209,6 +210,33 @@ class DamagedReplicaRemoverTest {
             Files.delete(checksums);
             datanodes.get(0).triggerBlockReport(new BlockReportOptions.Factory().build());
             await("a new copy", PATIENCE, () -> Files.exists(checksums) && goodCopies(client) == 3);
+        }
+    }
+
+    @Test
+    void aTruncatedCopyIsReplacedButTheLastRemainsAreKept() throws Exception {
+        stop();
+        scansCopies = false;
+        start();
+        try (DFSClient client = client()) {
+            String name = writeThreeCopies(client).getBlockName();
+            byte[] half = Arrays.copyOf(bytes, bytes.length / 2);
+            Path cut = Files.write(copy(0, name), half);
+            datanodes.get(0).triggerBlockReport(new BlockReportOptions.Factory().build());
+            await("a new copy", PATIENCE, () -> cut.toFile().length() == bytes.length && goodCopies(client) == 3);
+            assertArrayEquals(bytes, Files.readAllBytes(cut));
+
+            for (int i = 0; i < 3; i++) {
+                Files.write(copy(i, name), half);
+            }
+            for (DataNode datanode : datanodes) {
+                datanode.triggerBlockReport(new BlockReportOptions.Factory().build());
+            }
+            await("a report of every copy", PATIENCE, () -> goodCopies(client) == 0);
+            assertEquals(3, client.getLocatedBlocks("/file", 0).get(0).getLocations().length);
+            for (int i = 0; i < 3; i++) {
+                assertArrayEquals(half, Files.readAllBytes(copy(i, name)));
+            }
         }
     }
 

@@ -1,11 +1,14 @@
 package org.apache.hadoop.hdfs.server.datanode.fsdataset.impl;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.common.AutoCloseDataSetLock;
 import org.apache.hadoop.hdfs.server.common.DataNodeLockManager.LockLevel;
 import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.ReplicaState;
@@ -16,7 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the finished copies that have lost their data or their {@code .meta} file, and does what a read of one would: the
- * NameNodes hear that it is gone, and nothing is deleted. It has its own thread, so that a slow disk delays no heartbeat.
+ * NameNodes hear that it is gone, and nothing is deleted. A copy that was cut short may have the last remains of its
+ * block, so it is reported as damaged instead, and stays until a good one can replace it.
+ *
+ * <p>It has its own thread, so that a slow disk delays no heartbeat.
  */
 final class LostFileDetector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LostFileDetector.class);
@@ -37,19 +43,37 @@ final class LostFileDetector implements AutoCloseable {
 
     void lookSoon(String pool) {
         thread.execute(() -> storage.getFinalizedBlocks(pool).stream()
-                .filter(LostFileDetector::lacksAFile)
-                .forEach(copy -> forgetIfStillLacking(pool, copy.getBlockId())));
+                .filter(copy -> lacksAFile(copy) || isTruncated(copy))
+                .forEach(copy -> reportIfStillLacking(pool, copy.getBlockId())));
     }
 
-    /** An append or a recovery renames the files, but never while this lock is held. */
-    private void forgetIfStillLacking(String pool, long blockId) {
+    /** An append or a recovery renames and resizes the files, but cannot begin or end while this lock is held. */
+    private void reportIfStillLacking(String pool, long blockId) {
         AutoCloseDataSetLock lock = storage.acquireDatasetLockManager().writeLock(LockLevel.BLOCK_POOl, pool);
         try (lock) {
             ReplicaInfo copy = storage.volumeMap.get(pool, blockId);
-            if (copy != null && copy.getState() == ReplicaState.FINALIZED && lacksAFile(copy)) {
+            if (copy == null || copy.getState() != ReplicaState.FINALIZED) {
+                return;
+            }
+            if (lacksAFile(copy)) {
                 LOG.warn("The copy {} has lost one of its two files", copy.getBlockURI());
                 storage.invalidateMissingBlock(pool, copy);
+            } else if (isTruncated(copy)) {
+                LOG.warn("The copy {} is shorter than its {} bytes", copy.getBlockURI(), copy.getNumBytes());
+                // This only queues the report.
+                storage.datanode.reportBadBlocks(new ExtendedBlock(pool, new Block(copy)), copy.getVolume());
             }
+        } catch (IOException failure) {
+            LOG.warn("Could not report the copy of block {}, and will try again", blockId, failure);
+        }
+    }
+
+    /** A file whose length cannot be read may be sound. */
+    private static boolean isTruncated(ReplicaInfo copy) {
+        try {
+            return Files.size(Path.of(copy.getBlockURI())) < copy.getNumBytes();
+        } catch (IOException unknown) {
+            return false;
         }
     }
 
