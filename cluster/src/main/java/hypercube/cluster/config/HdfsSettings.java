@@ -34,6 +34,9 @@ public final class HdfsSettings {
     private static final String SYNCING_DATASET =
             "org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset$Factory";
 
+    /** A DataNode reserves a whole block for each file that is being written, and every core writes one. */
+    private static final String BLOCK_SIZE = "32m";
+
     private final NodeContext context;
     private final ClusterSpec spec;
     private final Duration patience;
@@ -77,7 +80,7 @@ public final class HdfsSettings {
         var settings = new DaemonSettings();
         nameTheNameNodes(spec, settings);
         new HdfsSecurity(spec.secrets().orElseThrow()).addClientSettings(settings, spec);
-        settings.writeXml(file);
+        settings.set("dfs.blocksize", BLOCK_SIZE).setAll(spec.hadoopSettings()).writeXml(file);
     }
 
     /** For a command that uses the store from beside a machine. */
@@ -136,8 +139,7 @@ public final class HdfsSettings {
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
                 .set("dfs.ha.zkfc.port", spec.port(Port.FAILOVER))
                 .set("dfs.datanode.data.dir", folders.of(DaemonRole.DATANODE).toUri())
-                // A DataNode reserves a whole block for each file that is being written, and every core writes one.
-                .set("dfs.blocksize", "32m")
+                .set("dfs.blocksize", BLOCK_SIZE)
                 .set("dfs.datanode.hostname", context.machine().address())
                 .set("dfs.datanode.address", context.endpoint(Port.DATANODE))
                 .set("dfs.datanode.ipc.address", context.endpoint(Port.DATANODE_CONTROL))

@@ -111,6 +111,21 @@ class HdfsSecurityTest {
     }
 
     @Test
+    void hadoopsToolsWriteBlocksOfTheClustersSize() throws IOException {
+        assertEquals("32m", blockSizeOfTools(""));
+        assertEquals("8m", blockSizeOfTools("dfs.blocksize = 8m"));
+    }
+
+    private String blockSizeOfTools(String setting) throws IOException {
+        Path file = disks.resolve("core-site.xml");
+        HdfsSettings.writeForTools(
+                ClusterFile.parse("machines = m[1-3]\naddresses = 127.0.0.[1-3]\n" + setting, ours), file);
+        Configuration tools = new Configuration(false);
+        tools.addResource(file.toUri().toURL());
+        return tools.get("dfs.blocksize");
+    }
+
+    @Test
     void whoeverTakesANameNodesPortLearnsNothingAndCannotSayThatAFileIsMissing() throws Exception {
         var error = new ByteArrayOutputStream();
         RpcResponseHeaderProto.newBuilder()
