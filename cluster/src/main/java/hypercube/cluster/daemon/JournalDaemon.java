@@ -147,14 +147,24 @@ public final class JournalDaemon implements Daemon {
         return continuity.holdsFor(replica());
     }
 
-    /** The operator lets it start without the coordinators that it waits for. Returns their names. */
-    public List<String> acceptLoss(String id) {
-        consentId = id;
-        List<String> givenUp = missing.acceptLoss();
+    /**
+     * The operator lets it start without the coordinators that it waits for. Returns their names, which are none if it
+     * needs no consent. There is no answer if it may need one, but cannot take it yet.
+     */
+    public Optional<List<String>> acceptLoss(String id) {
+        List<String> givenUp;
+        synchronized (missing) {
+            givenUp = missing.acceptLoss();
+            if (!givenUp.isEmpty()) {
+                consentId = id;
+            } else if (missing.lacksConsent()) {
+                return Optional.empty();
+            }
+        }
         if (!givenUp.isEmpty()) {
             System.err.printf("%s the operator gives up whatever only %s recorded%n", Instant.now(), givenUp);
         }
-        return givenUp;
+        return Optional.of(givenUp);
     }
 
     /** A journal that has missed one change gets no more until the next segment, so a lagging one asks for that. */

@@ -14,6 +14,7 @@ final class MissingJournals {
     private final List<String> coordinators;
     private List<String> awaited = List.of();
     private List<String> givenUp = List.of();
+    private boolean mayNeedConsent = true;
 
     MissingJournals(List<String> coordinators) {
         this.coordinators = coordinators;
@@ -42,8 +43,10 @@ final class MissingJournals {
         boolean isMajority =
                 present.stream().filter(name -> !empty.contains(name)).count() > coordinators.size() / 2;
         awaited = !haveEverything && isMajority && cutOff.isEmpty() ? missing : List.of();
+        mayNeedConsent = !haveEverything;
         if (!awaited.isEmpty() && !hasImage) {
-            endWait();
+            awaited = List.of();
+            givenUp = List.of();
             throw new NotReadyException("it cannot start without the missing coordinators " + missing
                     + ", since no NameNode that is here has an intact image of the file tree");
         }
@@ -59,10 +62,17 @@ final class MissingJournals {
         return haveEverything ? List.of() : missing;
     }
 
-    /** Gives up the coordinators that are awaited at this moment, and returns them. */
+    /** Gives up the coordinators that are awaited at this moment, and returns them. If none is, an earlier consent stands. */
     synchronized List<String> acceptLoss() {
-        givenUp = awaited;
-        return givenUp;
+        if (!awaited.isEmpty()) {
+            givenUp = awaited;
+        }
+        return awaited;
+    }
+
+    /** Whether the journal has no consent and may yet need one to start, as before it has found the others. */
+    synchronized boolean lacksConsent() {
+        return mayNeedConsent && givenUp.isEmpty();
     }
 
     /** The operator gave these up while the journal ran, and the consent serves for the restart that follows. */
@@ -72,6 +82,7 @@ final class MissingJournals {
 
     /** The journal starts. The operator's consent does not extend to a later start. */
     synchronized void endWait() {
+        mayNeedConsent = false;
         awaited = List.of();
         givenUp = List.of();
     }

@@ -100,7 +100,7 @@ final class NodeStatusServer {
                 answer("GET", "segments", journal::segments);
                 answer("GET", "continuous", journal::isContinuous);
                 answer("GET", "news", () -> journal.news().orElse(null));
-                answer("POST", "accept-loss/", journal::acceptLoss);
+                answer("POST", "accept-loss/", id -> journal.acceptLoss(id).orElse(null));
                 routes.put(
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof NameNodeDaemon namenode) {

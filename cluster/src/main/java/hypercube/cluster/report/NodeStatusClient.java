@@ -101,7 +101,7 @@ public final class NodeStatusClient {
         if (!givenUp.isEmpty() && !unheard.isEmpty()) {
             throw new CodedException(
                     ErrorCode.CLUSTER_NOT_READY,
-                    "%s did not answer, and may still wait for %s. The others have accepted the loss. Run the command again."
+                    "%s did not answer or was not ready, and may still wait for %s. The others have accepted the loss. Run the command again."
                             .formatted(String.join(", ", unheard), String.join(", ", givenUp)));
         }
         return givenUp;

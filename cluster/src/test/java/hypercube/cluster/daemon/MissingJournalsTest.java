@@ -54,6 +54,33 @@ class MissingJournalsTest {
     }
 
     @Test
+    void aJournalThatDoesNotWaitYetStillLacksConsent() {
+        missing.acceptLoss();
+        assertTrue(missing.lacksConsent(), "it has not looked for the others");
+        assertFalse(starts(Set.of("a")));
+        missing.acceptLoss();
+        assertTrue(missing.lacksConsent(), "it has not found the other survivor");
+        hasImage = false;
+        assertFalse(starts(WITHOUT_C));
+        missing.acceptLoss();
+        assertTrue(missing.lacksConsent(), "it has not found an image");
+
+        hasImage = true;
+        assertFalse(starts(WITHOUT_C));
+        missing.acceptLoss();
+        assertFalse(missing.lacksConsent());
+        missing.endWait();
+        assertFalse(missing.lacksConsent(), "it runs");
+    }
+
+    @Test
+    void aRepeatedCommandTakesNoConsentBack() {
+        missing.inheritConsent(List.of("c"));
+        missing.acceptLoss();
+        assertTrue(starts(WITHOUT_C));
+    }
+
+    @Test
     void consentCoversNeitherAnotherCoordinatorNorOneThatHasBeenBack() {
         assertFalse(starts(WITHOUT_C));
         missing.acceptLoss();
