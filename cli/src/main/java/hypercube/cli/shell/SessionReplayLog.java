@@ -31,10 +31,18 @@ final class SessionReplayLog {
         }
     }
 
+    /**
+     * @param needs the temporary views and functions that it alters or drops. It is left out where the session lacks one,
+     *     since it would then act on a stored view of that name.
+     */
+    private record Step(String sql, List<String> needs) {}
+
+    private static final Pattern REPLACES_TEMPORARY = Pattern.compile("(?i)\\bCREATE\\s+OR\\s+REPLACE\\s+TEMP");
+
     /** A statement with one of these may change a view without spelling out its name. */
     private static final Pattern HIDES_NAMES = Pattern.compile("(?i)\\b(EXECUTE|IDENTIFIER|CASCADE)\\b|\\$\\{|``|\"\"");
 
-    private final List<String> statements = new ArrayList<>();
+    private final List<Step> statements = new ArrayList<>();
     /** What the statements have made of each item that they touched; null for one that they removed. */
     private final Map<String, StateRow> expected = new HashMap<>();
 
@@ -60,8 +68,11 @@ final class SessionReplayLog {
         }
         var refusals = new StringBuilder();
         for (int next = applied.getOrDefault(gateway, 0); next < statements.size(); next++) {
+            Step step = statements.get(next);
             try {
-                gateway.execute(statements.get(next), Map.of());
+                if (step.needs.isEmpty() || stateAt(gateway).keySet().containsAll(step.needs)) {
+                    gateway.execute(step.sql, Map.of());
+                }
             } catch (CodedException failed) {
                 if (failed.code().exitCode() != ErrorCode.BAD_SQL.exitCode()) {
                     throw failed;
@@ -94,11 +105,14 @@ final class SessionReplayLog {
 
     private void logChanges(GatewaySession gateway) {
         var after = stateAt(gateway);
+        List<String> goneDefinitions = new ArrayList<>();
         state.forEach((name, item) -> {
             if (!after.containsKey(name) && mayBeOwnChange(name, item)) {
                 expected.put(name, null);
-                if (!item.isShared()) {
-                    statements.add(item.remove);
+                if (item.restore == null) {
+                    goneDefinitions.add(name);
+                } else if (!item.isShared()) {
+                    statements.add(new Step(item.remove, List.of()));
                 }
             }
         });
@@ -107,9 +121,17 @@ final class SessionReplayLog {
             if (!item.equals(state.get(name)) && mayBeOwnChange(name, item)
                     || item.isShared() && mentions(unlogged, name)) {
                 expected.put(name, item);
-                statements.addAll(item.restore == null ? List.of(unlogged) : item.restore);
+                if (item.restore == null) {
+                    boolean isAltered = state.containsKey(name)
+                            && !REPLACES_TEMPORARY.matcher(unlogged).find();
+                    statements.add(new Step(unlogged, isAltered ? List.of(name) : goneDefinitions));
+                } else {
+                    item.restore.forEach(sql -> statements.add(new Step(sql, List.of())));
+                }
             }
         });
+        // These come last, since a rename needs the view under its old name.
+        goneDefinitions.forEach(name -> statements.add(new Step(state.get(name).remove, List.of(name))));
         state = after;
         applied.put(gateway, statements.size());
         unlogged = null;

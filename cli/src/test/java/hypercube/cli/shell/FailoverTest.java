@@ -60,6 +60,8 @@ class FailoverTest {
     private static Client withLostGlobalView;
     private static Client withIndirectGlobalView;
     private static Client withAPast;
+    private static Client withRenamedView;
+    private static Client withPastNamesakes;
     private static Client withViewOfDeletedFile;
     private static Client bystander;
     private static String valuesBefore;
@@ -137,6 +139,15 @@ class FailoverTest {
                 "CREATE OR REPLACE TEMP VIEW v (x INT) USING csv OPTIONS (path '%s')".formatted(brief.toUri());
         withViewOfDeletedFile = new Client("CREATE TEMP VIEW v AS SELECT 2 AS x;" + viewOfBrief);
         withAPast = new Client(viewOfBrief + "; DROP VIEW v; DECLARE n = 7");
+        withRenamedView = new Client("""
+                CREATE TEMP VIEW v AS SELECT 1 AS x; ALTER VIEW v RENAME TO w; CREATE TEMP VIEW v AS SELECT 2 AS y""");
+        withPastNamesakes = new Client("""
+                USE spark_catalog.default;
+                CREATE TEMP VIEW one AS SELECT * FROM csv.`%1$s`; DROP VIEW one;
+                CREATE TEMP VIEW two AS SELECT * FROM csv.`%1$s`; ALTER VIEW two RENAME TO moved; DROP VIEW moved;
+                CREATE TEMP VIEW three AS SELECT * FROM csv.`%1$s`; ALTER VIEW three AS SELECT 0 AS x; DROP VIEW three;
+                CREATE TEMP VIEW four AS SELECT * FROM csv.`%1$s`; CREATE OR REPLACE TEMP VIEW four AS SELECT 4 AS x
+                """.formatted(brief.toUri()));
         Files.delete(brief);
 
         bystander = new Client("SELECT 1");
@@ -168,6 +179,20 @@ class FailoverTest {
         String message = assertThrows(CodedException.class, () -> withViewOfDeletedFile.ask("SELECT x FROM v"))
                 .getMessage();
         assertTrue(message.contains("cannot be made again") && message.contains("brief"), message);
+    }
+
+    @Test
+    void aRenamedViewKeepsItsNewName() {
+        assertEquals("1,2", withRenamedView.ask("SELECT x, y FROM w, v"));
+    }
+
+    @Test
+    void whatWasDoneToATemporaryViewIsNotDoneToALastingOneOfItsName() {
+        Client owner = new Client("""
+                USE spark_catalog.default;
+                CREATE VIEW one AS SELECT 1 AS x; CREATE VIEW two AS SELECT 2 AS x; CREATE VIEW three AS SELECT 3 AS x""");
+        assertEquals("4", withPastNamesakes.ask("TABLE four"));
+        assertEquals("1,2,3", owner.ask("SELECT * FROM one, two, three"));
     }
 
     @Test
