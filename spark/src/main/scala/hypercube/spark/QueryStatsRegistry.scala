@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
-import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.execution.joins.{BaseJoinExec, CartesianProductExec}
 import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, PlanInternals, SparkSchedulerState}
 
 /**
@@ -99,9 +99,10 @@ private object QueryStatsRegistry {
  * that it reads have been written on their mappers' own disks, and before it has fetched any of their rows.
  */
 private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan] {
+  import CountOtherRows.{remoteBytes, rows}
+
   override def apply(plan: SparkPlan): SparkPlan = {
-    def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
-    def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
+    def executors = CountOtherRows.executors(session)
     // What is shuffled so that a later sort can read it twice may lie below a join, and does not move for that join.
     def isJoined(stage: ShuffleQueryStageExec) =
       stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS && stage.shuffle.numPartitions > 1 && plan.exists(step =>
@@ -114,13 +115,12 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
     if (mustWait) QueryOwner.awaitEstimate(session.asInstanceOf[classic.SparkSession])
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
-        val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
         // A shuffle that is reused has a plan for each of its readers, and each fetches it.
         if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
         watch.aboutToRead(stage.plan.id, rows(stage))
         for (written <- stage.mapStats) watch.shuffleReads.written(written.shuffleId, rows(stage))
         if (ChecksummedShuffleExec.copiesItsInput(stage.shuffle)) watch.storedTwice(stage.shuffle.id, rows(stage))
-        watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
+        watch.exchanged(stage.plan.id, rows(stage), remoteBytes(stage, session))
       case stage: BroadcastQueryStageExec =>
         // The driver gathers the rows, and each executor fetches a copy.
         val copies = if (session.sparkContext.isLocal) 0 else 1 + executors
@@ -130,6 +130,21 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
         watch.exchanged(stage.broadcast.id, moved, copies * PlanInternals.sentBytes(stage))
       case _ =>
     }
-    plan
+    plan.transformUp {
+      case product: CartesianProductExec if product.exists(_.isInstanceOf[ShuffleQueryStageExec]) =>
+        new CountedProductExec(product.left, product.right, product.condition)
+    }
   }
+}
+
+private object CountOtherRows {
+  def rows(stage: QueryStageExec): Long = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
+
+  def remoteBytes(stage: ShuffleQueryStageExec, session: SparkSession): Long = {
+    val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
+    written - written / executors(session)
+  }
+
+  private def executors(session: SparkSession): Int =
+    new SparkSchedulerState(session.sparkContext).executors.size.max(1)
 }

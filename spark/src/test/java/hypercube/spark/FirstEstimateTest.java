@@ -1,5 +1,6 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -141,6 +142,24 @@ class FirstEstimateTest {
             })
     void whenAJoinIsLeftToSpark(String sql) {
         assertKept(sql);
+    }
+
+    /** Each side shuffles the table's 12,000 rows into 12 partitions. Equal sides share their shuffle. */
+    @ParameterizedTest
+    @ValueSource(strings = {"src", "dst"})
+    void whenACartesianProductFetchesEachPartitionForEveryPartner(String key) {
+        spark.conf().set("spark.sql.shuffle.partitions", 12);
+        spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+        spark.conf().set("spark.hypercube.workers", 1);
+        var side = "(SELECT * FROM (SELECT sum(cents) OVER (PARTITION BY %s) AS n FROM t) WHERE n %% 100 = 0)";
+        var sql = "SELECT /*+ SHUFFLE_REPLICATE_NL(a) */ * FROM %s a, %s b"
+                .formatted(side.formatted("src"), side.formatted(key));
+        var run = FirstEstimate.of(spark, sql, () -> {});
+
+        long fetched = 2 * 12 * 12_000;
+        assertAll(
+                () -> assertEquals(fetched, run.outcome().report().otherRows()),
+                () -> assertTrue(fetched <= run.rows(), "The bound is only " + run.rows()));
     }
 
     @Test

@@ -32,7 +32,7 @@ import org.apache.spark.sql.catalyst.expressions.{
 }
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
-import org.apache.spark.sql.catalyst.plans.LeftSingle
+import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftSingle}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
@@ -122,8 +122,10 @@ private[spark] final class ShuffleBound(
         val onAGrid = if (place.mayBeReduced && place.feedsAJoin) ofBlock(joins.block.onAGrid, place) else Nil
         ofChildren ++ own.map(run => exactly(run.estimate.rows.toDouble)) ++ onAGrid.map(_.unlikely)
       case join: Join if BroadcastInput.isCopiedBy(join) => ofChildren
-      case join: Join if place.isInARecursion => ofChildren :+ ofSparksJoin(join, place)
-      case join: Join => ofChildren :+ ofPlacedJoin(join, place).getOrElse(ofSparksJoin(join, place))
+      case join: Join =>
+        val inputs = join.children.map(moved(_, place))
+        val placed = if (place.isInARecursion) None else ofPlacedJoin(join, place)
+        inputs.flatten :+ placed.getOrElse(ofSparksJoin(join, place) + ofProduct(join, inputs.map(sum), place))
       case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
       case Materialized(_, shared) if isFirstReader(shared) =>
         ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
@@ -285,9 +287,7 @@ private[spark] final class ShuffleBound(
   private def ofSparksJoin(join: Join, place: Place): RowEstimate = {
     def of(side: LogicalPlan) = rows(side, place)
     def shuffled = sum(join.children.map(side => of(side) * shuffleCopies(side)))
-    // A cache has its true size only once it has been filled.
-    def isFixed(side: LogicalPlan) =
-      !place.mayBeReduced && Repeatability.isPlain(side) && !side.exists(_.isInstanceOf[InMemoryRelation])
+    def isFixed(side: LogicalPlan) = hasAFixedSize(side, place)
     val isHinted = (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.nonEmpty)
     val buildable = Option.when(canBuildBroadcastLeft(join.joinType))(join.left) ++
       Option.when(canBuildBroadcastRight(join.joinType))(join.right)
@@ -313,6 +313,32 @@ private[spark] final class ShuffleBound(
           .map(of)
           .reduce(_ max _)).unlikely
     }
+  }
+
+  /** A cache has its true size only once it has been filled. */
+  private def hasAFixedSize(side: LogicalPlan, place: Place): Boolean =
+    !place.mayBeReduced && Repeatability.isPlain(side) && !side.exists(_.isInstanceOf[InMemoryRelation])
+
+  /**
+   * A Cartesian product fetches an input's last shuffles again for every further partition of the other input. Those are
+   * among the shuffles that compute the input, or else one of its own rows.
+   *
+   * @param inputs the rows that move to compute each input
+   */
+  private def ofProduct(join: Join, inputs: Seq[RowEstimate], place: Place): RowEstimate =
+    if (!mayBeAProduct(join, place)) Zero
+    else
+      sum(join.children.lazyZip(inputs).lazyZip(join.children.reverse).map { (side, below, other) =>
+        val choice = if (Repeatability.isPlain(side)) Zero else rows(side, place)
+        (below + fetchedBelow(side, place)).max(choice) * (tasks(other) - 1).max(0)
+      }).unlikely
+
+  private def mayBeAProduct(join: Join, place: Place): Boolean = {
+    def canBeMerged = ExtractEquiJoinKeys.unapply(join).exists(keys => RowOrdering.isOrderable(keys._2))
+    def staysSmall(side: LogicalPlan) =
+      (hasAFixedSize(side, place) || side.maxRows.exists(_ <= 1)) && canBroadcastBySize(side, sql)
+    join.joinType.isInstanceOf[InnerLike] && !hintToBroadcastLeft(join.hint) && !hintToBroadcastRight(join.hint) &&
+    (hintToShuffleReplicateNL(join.hint) || !canBeMerged && !join.children.exists(staysSmall))
   }
 
   /** A shuffled row takes a word for its nulls and one for each column, at least. */
@@ -345,6 +371,7 @@ private[spark] final class ShuffleBound(
       case scan: SurvivorScan => scan.rows.getNumPartitions
       case _: Project | _: Filter | _: LocalLimit | _: Union => plan.children.map(partitions).sum
       case spread: RepartitionOperation => spread.numPartitions
+      case join: Join if mayBeAProduct(join, Place()) => join.children.map(partitions).product
       case _ => plan.children.map(partitions).sum.max(sql.numShufflePartitions.max(runtime.scheduler.slots))
     }
   }

@@ -1,0 +1,45 @@
+package hypercube.spark
+
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
+import org.apache.spark.sql.execution.joins.CartesianProductExec
+
+/**
+ * Spark's Cartesian product, which fetches each shuffled partition once for every partition of the other input.
+ * [[CountOtherRows]] charges the query for the first fetch. This charges it for the others, since only the inputs' RDDs
+ * tell how many partitions there are.
+ */
+private final class CountedProductExec(first: SparkPlan, second: SparkPlan, test: Option[Expression])
+    extends CartesianProductExec(first, second, test) {
+  override def nodeName: String = "CartesianProduct"
+
+  /** Spark would not replace an operator by an equal one. */
+  override def canEqual(other: Any): Boolean = other.isInstanceOf[CountedProductExec]
+
+  override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): CartesianProductExec =
+    new CountedProductExec(newLeft, newRight, condition)
+
+  override protected def doExecute(): RDD[InternalRow] = {
+    val pairs = super.doExecute()
+    for (watch <- QueryStatsRegistry.current(session)) {
+      val rows = fetchedAgain(CountOtherRows.rows)
+      watch.aboutToRead(id, rows)
+      watch.exchanged(id, rows, fetchedAgain(CountOtherRows.remoteBytes(_, session)))
+    }
+    pairs
+  }
+
+  /** An operator builds its RDD only once, so asking for it again runs nothing. */
+  private def fetchedAgain(size: ShuffleQueryStageExec => Long): Long = {
+    def fetched(plan: SparkPlan): Long = plan match {
+      case stage: ShuffleQueryStageExec => size(stage)
+      case CartesianProductExec(one, other, _) =>
+        fetched(one) * other.execute().getNumPartitions + fetched(other) * one.execute().getNumPartitions
+      case _ => plan.children.map(fetched).sum
+    }
+    (fetched(this) - children.map(fetched).sum).max(0)
+  }
+}
