@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +45,7 @@ class ChangesTest {
 
     @BeforeAll
     static void start() {
-        System.setProperty("spark.master", "local[2]");
+        System.setProperty("spark.master", "local[2,2]");
         engine = SessionFactory.embedded(home);
         System.clearProperty("spark.master");
     }
@@ -113,6 +115,22 @@ class ChangesTest {
         assertEquals("[12,2]", rows("SELECT count(*), count_if(day = 9) FROM t"));
         rows("DELETE FROM t WHERE EXISTS (SELECT 1 FROM (%s) c WHERE c.id = t.id)".formatted(chosen));
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
+    }
+
+    /** On a cluster, the rows of both attempts could be left on different executors, and each reader would get either. */
+    @Test
+    void aSubqueryHasNoRowsOfAnAttemptThatSparkGaveUp() {
+        UDF1<Long, Long> attempt = id -> {
+            TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> {
+                if (task.attemptNumber() == 0) {
+                    throw new IllegalStateException("The first attempt fails after it has stored its rows");
+                }
+            });
+            return id + TaskContext.get().attemptNumber();
+        };
+        session.udf().register("attempt", attempt, DataTypes.LongType);
+        rows("UPDATE t SET note = 'chosen' WHERE id IN (SELECT attempt(max(id)) FROM range(0, 1, 1, 1))");
+        assertEquals("[1]", rows("SELECT id FROM t WHERE note = 'chosen'"));
     }
 
     @Test

@@ -21,7 +21,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Window;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.LogicalRDD;
-import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.sql.hypercube.ReplicatedCheckpoint;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
@@ -68,9 +68,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
         LogicalRDD rows = stored.computeIfAbsent(
-                plan.canonicalized(), first -> (LogicalRDD) Dataset.ofRows(SparkSession.active(), plan)
-                        .localCheckpoint(true, StorageLevel.MEMORY_AND_DISK_2())
-                        .logicalPlan());
+                plan.canonicalized(), first -> ReplicatedCheckpoint.of(Dataset.ofRows(SparkSession.active(), plan)));
         return StandIn.of(plan, rows.newInstance());
     }
 

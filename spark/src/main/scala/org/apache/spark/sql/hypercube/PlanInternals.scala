@@ -60,6 +60,7 @@ object PlanInternals {
   /** Whether all its rows come from collections, files and checkpoints. */
   def readsFixedData(rdd: RDD[_]): Boolean = rdd match {
     case _: ParallelCollectionRDD[_] | _: FileScanRDD | _: CheckpointRDD[_] | _: EmptyRDD[_] => true
+    case _: ReplicatedRdd[_] => true
     case _ => rdd.dependencies.nonEmpty && rdd.dependencies.forall(parent => readsFixedData(parent.rdd))
   }
 
