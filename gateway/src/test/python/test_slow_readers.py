@@ -6,10 +6,12 @@ import json
 import os
 import shlex
 import time
+import uuid
 from collections.abc import Iterator
 
 import pytest
 from pyspark.errors.exceptions.connect import SparkConnectGrpcException
+from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
 
@@ -88,3 +90,24 @@ def test_an_unread_result_is_whole_or_refused_and_reading_it_makes_room(small_ga
         assert list(begin(2000)) == list(range(2000))
         assert list(held) == list(range(large))
     assert list(begin(RESULT_MB * 1000, partitions=1)) == list(range(RESULT_MB * 1000))
+    assert list(begin(large)) == list(range(large))
+
+
+@pytest.mark.timeout(300)
+def test_rows_that_were_sent_but_never_confirmed_can_be_fetched_again(small_gateway: Gateway) -> None:
+    """A client asks for them after its connection has broken with 30 MB under way."""
+    spark = small_gateway.connect()
+    client = spark.client
+    request = client._execute_plan_request_with_metadata(str(uuid.uuid4()))
+    request.plan.CopyFrom(spark.range(0, 30_000, 1, 10).selectExpr("lpad(id, 1000, '0')")._plan.to_proto(client))
+    request.request_options.add().reattach_options.reattachable = True
+    sent = [reply.response_id for reply in client._stub.ExecutePlan(request, metadata=client._builder.metadata())]
+
+    again = proto.ReattachExecuteRequest(
+        session_id=request.session_id,
+        user_context=request.user_context,
+        operation_id=request.operation_id,
+        last_response_id=sent[0],
+    )
+    replies = client._stub.ReattachExecute(again, metadata=client._builder.metadata())
+    assert [reply.response_id for reply in replies] == sent[1:]

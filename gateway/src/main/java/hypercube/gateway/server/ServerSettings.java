@@ -26,6 +26,9 @@ final class ServerSettings {
             "spark.connect.session.planCompression.threshold", "-1",
             "spark.sql.session.localRelationCacheThreshold", String.valueOf(64 << 20),
             "spark.sql.connect.serverStacktrace.enabled", "false",
+            // Spark drops a response that its client has not confirmed once so much more has been sent. A connection
+            // that breaks may have had far more under way than the default of 10 MiB.
+            "spark.connect.execute.reattachable.observerRetryBufferSize", "256m",
             "spark.connect.session.inactiveOperations.cacheExpiration", "2min");
 
     private ServerSettings() {}
