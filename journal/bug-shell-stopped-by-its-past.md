@@ -8,6 +8,8 @@
 
 **Fix.** It passes over a refused step. The check of the final state, which was there before, decides.
 
-**Test.** `FailoverTest.onlyWhatASessionStillHasMustBeMadeAgain`.
+That let a later `DROP VIEW` reach a stored view of the same name, which a second tester saw on a cluster. So a step that alters or drops a temporary view now runs only if the session has that view.
+
+**Test.** `FailoverTest.onlyWhatASessionStillHasMustBeMadeAgain` and `whatWasDoneToATemporaryViewIsNotDoneToALastingOneOfItsName`.
 
 **Cost.** None.

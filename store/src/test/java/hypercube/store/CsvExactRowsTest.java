@@ -414,6 +414,7 @@ class CsvExactRowsTest {
         assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~All,49.2");
         assertExactOrRefused("[a,x,8.5] [b,y,130.5]", "payee,day,most~a,x,8.5~b,y,130.5~All,,130.5");
         assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~Weighted average,49.2");
+        assertExactOrRefused("[a,8] [b,130]", "payee,transfer_id~a,8~b,130~All,138");
         load(REPLACE, Map.of(), "currency,amount~AED,8.5~AFN,130.5~ALL,49.2");
         assertEquals("[AED,8.5] [AFN,130.5] [ALL,49.2]", rows());
     }

@@ -307,7 +307,7 @@ final class CsvTotals implements Serializable {
                 || (isLast
                         && named
                         && MARGIN_LABEL.matcher(texts.get(0)).matches()
-                        && quantities(mark, 0).anyMatch(at -> mark.above.addends(at) > 0));
+                        && numbers(mark, 0).anyMatch(at -> mark.above.addends(at) > 0));
     }
 
     /** Whether half of its numbers are sums whose signs do not cancel out, one of them in this many digits. */
