@@ -19,6 +19,8 @@ private final class CountedProductExec(first: SparkPlan, second: SparkPlan, test
   /** Spark would not replace an operator by an equal one. */
   override def canEqual(other: Any): Boolean = other.isInstanceOf[CountedProductExec]
 
+  override def equals(other: Any): Boolean = canEqual(other) && super.equals(other)
+
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): CartesianProductExec =
     new CountedProductExec(newLeft, newRight, condition)
 

@@ -152,7 +152,7 @@ class FirstEstimateTest {
         spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
         spark.conf().set("spark.hypercube.workers", 1);
         var side = "(SELECT * FROM (SELECT sum(cents) OVER (PARTITION BY %s) AS n FROM t) WHERE n %% 100 = 0)";
-        var sql = "SELECT /*+ SHUFFLE_REPLICATE_NL(a) */ * FROM %s a, %s b"
+        var sql = "SELECT /*+ SHUFFLE_REPLICATE_NL(a) */ a.n + b.n FROM %s a, %s b"
                 .formatted(side.formatted("src"), side.formatted(key));
         var run = FirstEstimate.of(spark, sql, () -> {});
 
