@@ -16,6 +16,8 @@ Where the common type is that of a result, `Unrounded` fails the query on a valu
 if six places remain. [An earlier attempt](bug-fraction-rounded-to-wide-decimal.md) failed for lack of that. Spark marks neither a Connect client's casts nor `double(x)` as the user's, so `ImplicitCast` now does.
 The fuzzer's seed 194 showed that a join's optimised inputs pass the rule again, so it also marks the casts that it has left alone.
 
+`KernelFuzzTest` found that the vector operators skipped the check, since they took it for a mere tag. That test now demands kernels of such calls only as Spark plans them, and still compares both forms with generated code.
+
 **Not tried.** Giving a result more places and fewer whole digits, as Spark 3 did. That would change the types of stored views and of queries that work.
 
 **Test.** `TextAndDecimalsTest`, and `TextParametersTest` for `DELETE`, `UPDATE` and `MERGE`.

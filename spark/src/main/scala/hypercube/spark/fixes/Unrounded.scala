@@ -5,18 +5,19 @@ import java.math.{BigDecimal, MathContext}
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.fixes.MixedOperands.elementType
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, TaggingExpression}
+import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, UnaryExpression}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, CodeGenerator, ExprCode}
 import org.apache.spark.sql.catalyst.util.{ArrayData, MapData}
 import org.apache.spark.sql.types._
 
 /** Has its child's value, and fails if a cast to the `common` type would round a number in that. */
-private final case class Unrounded(child: Expression, common: DataType) extends TaggingExpression {
+private final case class Unrounded(child: Expression, common: DataType) extends UnaryExpression {
   def compute(value: Any): Any = {
     check(value, dataType, common)
     value
   }
 
+  override def dataType: DataType = child.dataType
   override def nullIntolerant: Boolean = true
   override def sql: String = child.sql
   override def eval(input: InternalRow): Any = compute(child.eval(input))

@@ -118,7 +118,11 @@ record PivotSource(Search search, Set<Expression> values) {
         }
 
         private static void tag(Pivot pivot, Search search) {
-            pivot.setTagValue(TAG, new PivotSource(search, Set.copyOf(asJava(pivot.pivotValues()))));
+            // Another rule may have wrapped the constants.
+            Set<Expression> values = asJava(pivot.pivotValues()).stream()
+                    .flatMap(value -> asJava(value.collectLeaves()).stream())
+                    .collect(Collectors.toSet());
+            pivot.setTagValue(TAG, new PivotSource(search, values));
         }
     }
 }

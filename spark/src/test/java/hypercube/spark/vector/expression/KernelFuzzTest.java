@@ -30,6 +30,8 @@ class KernelFuzzTest {
             "America/New_York",
             "America/Havana");
 
+    private static final List<String> KEEPING_DIGITS = List.of("NumberKey", "Unrounded", "RoundFloor", "RoundCeil");
+
     private static final int NESTED_CALLS = 120;
 
     /** With fewer values than this from its kernels, the check of a call would prove little. */
@@ -46,8 +48,16 @@ class KernelFuzzTest {
         var round = new Round(seed);
         assertAll(FuzzedCalls.TEMPLATES.stream().map(template -> () -> {
             String sql = round.calls.write(template, 0, seed);
-            var compiler = new KernelCompiler(() -> {});
-            long values = round.check(sql, compiler);
+            var asMended = new KernelCompiler(() -> {});
+            long mendedValues = round.check(sql, asMended);
+            // What keeps the digits of wide decimals has no kernel. The call as Spark plans it must have one all the
+            // same.
+            boolean keepsDigits = asMended.callsWithoutKernel().nonEmpty()
+                    && asMended.callsWithoutKernel()
+                            .forall(call -> call.exists(part -> KEEPING_DIGITS.contains(part.nodeName())));
+            var compiler = keepsDigits && template.hasKernel() ? new KernelCompiler(() -> {}) : asMended;
+            long values =
+                    compiler == asMended ? mendedValues : round.planner.withoutFixes(() -> round.check(sql, compiler));
             if (template.hasKernel()) {
                 assertTrue(
                         compiler.callsWithoutKernel().isEmpty(), () -> sql + " has " + compiler.callsWithoutKernel());

@@ -5,6 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 import hypercube.spark.LocalSpark;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Row;
@@ -32,6 +33,16 @@ final class PlannedExpressions {
                 "spark.sql.alwaysInlineCommonExpr", true));
         var noRows = JavaSparkContext.fromSparkContext(session.sparkContext()).<Row>emptyRDD();
         table = session.createDataFrame(noRows, schema).logicalPlan();
+    }
+
+    /** Does the work while Spark's expressions are planned without our fixes. */
+    long withoutFixes(LongSupplier work) {
+        session.conf().set("spark.hypercube.fixes", false);
+        try {
+            return work.getAsLong();
+        } finally {
+            session.conf().set("spark.hypercube.fixes", true);
+        }
     }
 
     /** @param constants stand in the SQL as if they were columns */
