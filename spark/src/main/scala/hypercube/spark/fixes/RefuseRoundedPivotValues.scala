@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Cast, Expression, Literal, CreateNamedStruct}
+import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Cast, CreateNamedStruct, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Pivot}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.types.{DataType, StructType}

@@ -54,7 +54,8 @@ class KernelFuzzTest {
             // same.
             boolean keepsDigits = asMended.callsWithoutKernel().nonEmpty()
                     && asMended.callsWithoutKernel()
-                            .forall(call -> call.exists(part -> KEEPING_DIGITS.contains(part.nodeName())));
+                            .forall(call -> call.exists(part ->
+                                    KEEPING_DIGITS.contains(part.getClass().getSimpleName())));
             var compiler = keepsDigits && template.hasKernel() ? new KernelCompiler(() -> {}) : asMended;
             long values =
                     compiler == asMended ? mendedValues : round.planner.withoutFixes(() -> round.check(sql, compiler));
