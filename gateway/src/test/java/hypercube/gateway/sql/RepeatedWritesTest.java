@@ -94,11 +94,19 @@ class RepeatedWritesTest {
     }
 
     @Test
-    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
     void ofTwoOverwritesAtOnceOnlyOneRemains(@TempDir File other) {
         hundredRows(() -> {}).parquet(other.toString());
         hundredRows(() -> FileUtils.copyDirectory(other, out)).mode("overwrite").parquet(out.toString());
         assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
+    }
+
+    @Test
+    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
+    void ofTwoWritesThatCreateAFolderAtOnceOnlyOneRemains(@TempDir File other) {
+        var created = new File(out, "new");
+        hundredRows(() -> {}).parquet(other.toString());
+        hundredRows(() -> FileUtils.copyDirectory(other, created)).mode("error").parquet(created.toString());
+        assertEquals(100, spark.read().parquet(created.toString()).count(), "Both results are there");
     }
 
     @Test

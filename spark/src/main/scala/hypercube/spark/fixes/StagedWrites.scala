@@ -1,12 +1,13 @@
 package hypercube.spark.fixes
 
-import java.io.FileNotFoundException
+import java.io.{FileNotFoundException, IOException}
 
 import scala.util.Try
 
-import org.apache.hadoop.fs.Path
+import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMapReduceCommitProtocol}
 
@@ -18,6 +19,8 @@ import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMap
  */
 final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolean)
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
+
+  private var replacesAll = false
 
   private def ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
 
@@ -31,20 +34,36 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
   override def newTaskTempFile(task: TaskAttemptContext, partition: Option[String], name: FileNameSpec): String =
     newTaskTempFileAbsPath(task, partition.fold(path)(new Path(path, _).toString), name)
 
+  /** An overwrite stops earlier writes at once, but keeps the previous result until its own files are complete. */
+  override def deleteWithJob(files: FileSystem, target: Path, recursive: Boolean): Boolean =
+    if (target == files.makeQualified(new Path(path)) && files.getFileStatus(target).isDirectory) {
+      replacesAll = true
+      deleteChildren(files, _.startsWith(FileCommitProtocol.getStagingDir(path, "").getName))
+      true
+    } else super.deleteWithJob(files, target, recursive)
+
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val files = ownFolder.getFileSystem(job.getConfiguration)
     lazy val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
     for (lost <- reported.find(file => !present(new Path(file).getName)))
       throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
+    if (replacesAll) deleteChildren(files, _ != ownFolder.getName)
     super.commitJob(job, tasks)
-    val mark = new Path(ownFolder, FileOutputCommitter.SUCCEEDED_FILE_NAME)
+    val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
     // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
     if (!replacesPartitions) Try(files.rename(mark, new Path(path, mark.getName)))
     tidy(job)
   }
 
   override def abortJob(job: JobContext): Unit = tidy(job)
+
+  /** The mark of success goes first, so that it never stands beside part of a result. */
+  private def deleteChildren(files: FileSystem, isChosen: String => Boolean): Unit =
+    for {
+      child <- files.listStatus(new Path(path)).map(_.getPath).sortBy(_.getName != SUCCEEDED_FILE_NAME)
+      if isChosen(child.getName)
+    } if (!files.delete(child, true) && files.exists(child)) throw new IOException(s"$child cannot be deleted.")
 
   private def tidy(job: JobContext): Unit =
     Try(ownFolder.getFileSystem(job.getConfiguration).delete(ownFolder, true)).failed
