@@ -7,11 +7,11 @@
 **Cause.** Statements were exempt, because a suspect must wait and run alone, and neither a session's `SET` nor the day's load may. The kernel's kill has the exit code of any other.
 
 **Fix.** Such a statement is marked while it runs, takes no permit, and is refused after three crashes without a success. A crash during a query's trial does not count.
-The supervisor takes a kill for a crash if `oom_kill` in `/proc/vmstat` has risen since the gateway last answered.
+The kernel's kill stays a known issue. Reading `oom_kill` in `/proc/vmstat` was tried and removed: it counts the whole machine, so another process's death made a plain kill a crash. The gateway has no control group of its own whose counter could serve.
 
-**Test.** `QuarantineTest`, whose marked test now passes, and `CrashRecorderTest`, which kills a real process and writes the counter itself. No test has the kernel kill a gateway.
+**Test.** `QuarantineTest`, whose marked test now passes, and `CrashRecorderTest`, whose marked test kills real processes. No test has the kernel kill a gateway.
 
 **Cost.** Each such statement writes a mark and asks the other supervisors, as a query does. An innocent load that meets three crashes in a row is refused for an hour, unless an operator releases it.
-The counter is the whole machine's, so another kill in the same moment makes suspects. An entry has a new field, and a gateway of an earlier build cannot read a new supervisor's report.
+An entry has a new field, and a gateway of an earlier build cannot read a new supervisor's report.
 
 **Limits.** A load is known by its paths, so files that are uploaded again under a new name count anew. The arguments of other calls are still not traced.

@@ -19,16 +19,10 @@ public final class GatewayExitCode {
 
     private GatewayExitCode() {}
 
-    /**
-     * Describes the crash that this exit code stands for. Empty if the gateway was ended from outside.
-     *
-     * @param kernelHasKilled whether the kernel has just killed some process for want of memory
-     */
-    public static Optional<String> crash(int code, boolean kernelHasKilled) {
+    /** Describes the crash that this exit code stands for. Empty if the gateway was ended from outside. */
+    public static Optional<String> crash(int code) {
         return switch (code) {
-            case STOPPED, SIGHUP, SIGINT, SIGTERM -> Optional.empty();
-            case SIGKILL ->
-                Optional.of("was killed by the kernel for want of memory").filter(any -> kernelHasKilled);
+            case STOPPED, SIGHUP, SIGINT, SIGKILL, SIGTERM -> Optional.empty();
             case OUT_OF_MEMORY -> Optional.of("ran out of memory");
             case SIGABRT -> Optional.of("met a fatal error of the JVM");
             case STALLED -> Optional.of("stalled");

@@ -5,8 +5,6 @@ import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
 import hypercube.gateway.quarantine.SupervisorReport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -24,19 +22,13 @@ final class CrashRecorder {
     private final QuarantineFolder folder;
     private final String gateway;
     private final Duration patience;
-    private final Path kernelCounters;
     /** Null once its end has been judged. */
     private Process process;
 
     private long overwhelmedUntilNanos = System.nanoTime();
     private boolean ready;
 
-    /** As counted when the process was last known to live. */
-    private Optional<String> memoryKillsBefore = Optional.empty();
-
-    /** @param kernelCounters Linux's {@code /proc/vmstat} */
-    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience, Path kernelCounters) {
-        this.kernelCounters = kernelCounters;
+    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
         this.folder = folder;
         this.gateway = gateway;
         this.patience = patience;
@@ -51,7 +43,6 @@ final class CrashRecorder {
     synchronized void started(Process process) {
         this.process = process;
         ready = false;
-        memoryKillsBefore = memoryKills();
         overwhelmedUntilNanos = System.nanoTime();
     }
 
@@ -76,16 +67,6 @@ final class CrashRecorder {
 
     synchronized void setReady(boolean now) {
         ready = now;
-    }
-
-    /** To be called before the gateway is asked. Run the result if it answers, since no kill until now was then its own. */
-    Runnable beforeAsking() {
-        Optional<String> kills = memoryKills();
-        return () -> {
-            synchronized (this) {
-                memoryKillsBefore = kills;
-            }
-        };
     }
 
     /** @param fingerprint empty for all entries */
@@ -123,21 +104,10 @@ final class CrashRecorder {
 
     private void judgeIfEnded() {
         if (process != null && !process.isAlive()) {
-            GatewayExitCode.crash(process.exitValue(), !memoryKills().equals(memoryKillsBefore))
+            GatewayExitCode.crash(process.exitValue())
                     .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()))
                     .ifPresent(this::record);
             process = null;
-        }
-    }
-
-    /** The line that counts the processes which the kernel has killed for want of memory, on the machine or in a control group. */
-    private Optional<String> memoryKills() {
-        try {
-            return Files.readAllLines(kernelCounters).stream()
-                    .filter(line -> line.startsWith("oom_kill "))
-                    .findAny();
-        } catch (IOException hidden) {
-            return Optional.empty();
         }
     }
 

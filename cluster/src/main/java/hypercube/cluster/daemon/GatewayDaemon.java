@@ -43,8 +43,7 @@ public final class GatewayDaemon implements Daemon {
         this.crashes = new CrashRecorder(
                 new QuarantineFolder(context.folders().quarantine()),
                 "%s (sc://%s)".formatted(context.machine(), context.endpoint(Port.GATEWAY)),
-                context.spec().patience(),
-                Path.of("/proc/vmstat"));
+                context.spec().patience());
     }
 
     /** What this machine's gateway's crashes say about a query, or with no fingerprint about all. Any thread may ask. */
@@ -102,10 +101,8 @@ public final class GatewayDaemon implements Daemon {
     public DaemonHealth examine() throws IOException {
         DaemonHealth health;
         Duration computed = crashes.processorTime();
-        Runnable noteAlive = crashes.beforeAsking();
         try {
             health = ask(context.spec(), context.machine());
-            noteAlive.run();
             answered = true;
             busyLooks = 0;
             crashes.setReady(health.serves());
