@@ -14,6 +14,7 @@ from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
+from known_issue import known_issue
 
 HEAP_MB, RESULT_MB = 600, 100
 
@@ -111,3 +112,18 @@ def test_rows_that_were_sent_but_never_confirmed_can_be_fetched_again(small_gate
     )
     replies = client._stub.ReattachExecute(again, metadata=client._builder.metadata())
     assert [reply.response_id for reply in replies] == sent[1:]
+
+
+@pytest.mark.timeout(300)
+@known_issue("long-show-crashes-gateway", fails_with="the gateway no longer answers")
+def test_showing_more_rows_than_the_heap_holds_leaves_the_gateway_running(small_gateway: Gateway) -> None:
+    spark = small_gateway.connect()
+    spark.client.set_retry_policies([])
+    rows = HEAP_MB * 1000
+    result = spark.sql(f"SELECT lpad(id, 1000, repeat('0', 1000)) FROM range(0, {2 * rows}, 1, 30)")
+    with contextlib.suppress(SparkConnectGrpcException):
+        result.show(rows)
+    answer = None
+    with contextlib.suppress(SparkConnectGrpcException):
+        answer = spark.sql("SELECT 1").first()
+    assert answer == (1,), "the gateway no longer answers"
