@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,9 @@ REFUSAL = "DISK_FULL.*kept for loads"
 
 class CrampedGateway(SecureGateway):
     """Its store is on a small disk that only its process has mounted. The reserve is the default one."""
+
+    def settings(self) -> str:
+        return f"{super().settings()}spark.hypercube.gateway.quarantineFolder={self.folder}/quarantine\n"
 
     def start(self) -> None:
         (self.folder / "store").mkdir()
@@ -104,3 +108,76 @@ def test_the_reserve_is_for_operators_while_analysts_can_read_and_drop(cramped: 
     ann.sql("DROP TABLE mine")
     ballast.unlink()
     await_room(ann, True)
+
+
+def test_saved_work_is_reported_and_kept_at_the_reserve_and_rows_can_be_removed(cramped: CrampedGateway) -> None:
+    ann = cramped.ann
+    await_room(ann, True)
+    change = "CALL change('CREATE OR REPLACE TABLE kept AS SELECT * FROM range(0, 3, 1, 1)', key => :key)"
+    night = """CALL night('{"one": "SELECT 1"}', 'finished')"""
+    frame = ann.sql("CALL whoami()").first().results + "/previous"
+    version = ann.sql(change, {"key": "saved"}).first().version
+    ann.sql(night)
+    ann.range(5).write.parquet(frame)
+    ballast = cramped.store / "ballast"
+    ballast.write_bytes(bytes(SPARE_MIB << 20))
+    try:
+        await_room(ann, False)
+        with pytest.raises(PySparkException, match=REFUSAL):
+            ann.range(9).write.mode("overwrite").parquet(frame)
+        assert ann.read.parquet(frame).count() == 5
+        with pytest.raises(PySparkException, match=REFUSAL):
+            ann.sql(change, {"key": "new"})
+        assert ann.sql(change, {"key": "saved"}).first()[:2] == (version, True)
+        summary = json.loads(ann.sql(night).first()[0])
+        assert not summary.get("error")
+        assert [query.get("error") for query in summary["queries"]] == [None]
+        ann.sql("DELETE FROM kept WHERE id = 1")
+        assert ann.table("kept").count() == 2
+        ann.sql("TRUNCATE TABLE kept")
+        assert ann.table("kept").count() == 0
+        ann.sql("DROP TABLE kept")
+    finally:
+        ballast.unlink()
+
+
+def test_an_overwrite_that_reaches_the_reserve_keeps_the_previous_result(cramped: CrampedGateway) -> None:
+    ann = cramped.ann
+    await_room(ann, True)
+    frame = ann.sql("CALL whoami()").first().results + "/overwritten"
+    ann.range(5).write.parquet(frame)
+    with pytest.raises(PySparkException, match=REFUSAL):
+        ann.sql(ENDLESS).write.mode("overwrite").csv(frame)
+    while shutil.disk_usage(cramped.store).used > 1 << 20:
+        time.sleep(0.05)
+    assert ann.read.parquet(frame).count() == 5
+    await_room(ann, True)
+    ann.range(9).write.mode("overwrite").parquet(frame)
+    assert ann.read.parquet(frame).count() == 9
+
+
+def test_a_quarantined_change_still_reports_a_key_that_is_saved(cramped: CrampedGateway) -> None:
+    admin, folder = cramped.admin, cramped.folder / "quarantine"
+    change = "CALL change('CREATE OR REPLACE TABLE most AS SELECT max(hash(id)) AS id FROM source', key => :key)"
+    admin.range(1).createOrReplaceTempView("source")
+    version = admin.sql(change, {"key": "saved"}).first().version
+
+    # The statement's mark gives its fingerprint, so it runs once more, until it is interrupted.
+    admin.range(0, 1 << 60, 1, 1).createOrReplaceTempView("source")
+    earlier = set(folder.glob("running/*"))
+    with ThreadPoolExecutor() as pool:
+        endless = pool.submit(admin.sql, change, {"key": "new"})
+        while not (marks := set(folder.glob("running/*")) - earlier):
+            assert not endless.done()
+            time.sleep(0.05)
+        while not endless.done():
+            admin.interruptAll()
+            time.sleep(0.05)
+    admin.range(1).createOrReplaceTempView("source")
+    (folder / "entries").mkdir(exist_ok=True)
+    entry = {"verdict": "CULPRIT", "gateway": "m1", "cause": "stalled", "ageSeconds": 0, "crashes": 3}
+    (folder / "entries" / marks.pop().name.split(".")[0]).write_text(json.dumps(entry))
+
+    assert admin.sql(change, {"key": "saved"}).first()[:2] == (version, True)
+    with pytest.raises(PySparkException, match="QUERY_QUARANTINED"):
+        admin.sql(change, {"key": "new"})

@@ -12,7 +12,9 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,9 @@ public final class Quarantine {
     private final Consumer<CodedException> stopTrial;
     private final AtomicInteger nights = new AtomicInteger();
 
+    /** The culprits that have been let in only to have their keys looked up. */
+    private final Map<Permit, QuarantineEntry> deferred = new ConcurrentHashMap<>();
+
     /** Held by the one suspect that waits for all permits or has them. */
     private final Semaphore nextTrial = new Semaphore(1, true);
 
@@ -61,6 +66,7 @@ public final class Quarantine {
 
         /** @param answered whether the query has run to its end. Planning it, or cancelling it, proves nothing. */
         public void end(boolean answered) {
+            deferred.remove(this);
             mark.ifPresent(file -> file.toFile().delete());
             if (isAccused && answered) {
                 folder.acquit(fingerprint);
@@ -152,35 +158,61 @@ public final class Quarantine {
 
     /** A load or another statement neither waits nor runs alone. It is judged by how many crashes it has run into. */
     public Permit enterStatement(String fingerprint) {
+        return enterStatement(fingerprint, false);
+    }
+
+    /**
+     * @param takesKey whether the statement may prove to be saved already. A culprit is then refused only by {@link
+     *     #refuseIfDeferred}, unless it has run into another crash before getting that far.
+     */
+    public Permit enterStatement(String fingerprint, boolean takesKey) {
         List<QuarantineEntry> all = entriesOf(fingerprint);
         int crashes = all.stream().mapToInt(QuarantineEntry::crashes).max().orElse(0);
-        return new Permit(fingerprint, 0, !all.isEmpty(), mark(() -> folder.markStatement(fingerprint, crashes)));
+        Optional<QuarantineEntry> conviction = convictionIn(all);
+        if (conviction.isPresent() && (!takesKey || crashes > QuarantineFolder.CRASHES_TO_CONVICT_A_STATEMENT)) {
+            throw refuseCulprit(fingerprint, conviction.get());
+        }
+        boolean isSuspect = !all.isEmpty() && conviction.isEmpty();
+        var permit = new Permit(fingerprint, 0, isSuspect, mark(() -> folder.markStatement(fingerprint, crashes)));
+        conviction.ifPresent(entry -> deferred.put(permit, entry));
+        return permit;
+    }
+
+    /** To be called before a statement that takes a key begins its work. */
+    public void refuseIfDeferred(String fingerprint) {
+        deferred.forEach((permit, entry) -> {
+            if (permit.fingerprint.equals(fingerprint)) {
+                throw refuseCulprit(fingerprint, entry);
+            }
+        });
     }
 
     /** Throws for a culprit, and for a suspect while a night runs. */
     private Optional<QuarantineEntry> suspicionOf(String fingerprint) {
         List<QuarantineEntry> all = entriesOf(fingerprint);
+        convictionIn(all).ifPresent(entry -> {
+            throw refuseCulprit(fingerprint, entry);
+        });
         if (!all.isEmpty() && nights.get() > 0) {
             throw refuseSuspect(all.get(0));
         }
         return all.stream().findFirst();
     }
 
-    /** Throws for a culprit. */
     private List<QuarantineEntry> entriesOf(String fingerprint) {
         var asked = supervisors.stream()
                 .map(supervisor -> supervisor.find(fingerprint))
                 .toList();
-        List<QuarantineEntry> all = Stream.concat(
+        return Stream.concat(
                         folder.find(fingerprint).stream(), asked.stream().flatMap(answer -> answer.join().stream()))
                 .filter(this::isInForce)
                 .toList();
-        for (QuarantineEntry entry : all) {
-            if (entry.verdict() == Verdict.CULPRIT) {
-                throw refuseCulprit(fingerprint, entry);
-            }
-        }
-        return all;
+    }
+
+    private static Optional<QuarantineEntry> convictionIn(List<QuarantineEntry> entries) {
+        return entries.stream()
+                .filter(entry -> entry.verdict() == Verdict.CULPRIT)
+                .findFirst();
     }
 
     /** A trial may crash this gateway too, so the one that crashed is given time to come back. */

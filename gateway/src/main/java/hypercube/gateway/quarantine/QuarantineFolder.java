@@ -23,7 +23,7 @@ import java.util.UUID;
  */
 public record QuarantineFolder(Path folder) {
     private static final String TRIAL = "trial";
-    private static final int CRASHES_TO_CONVICT_A_STATEMENT = 3;
+    static final int CRASHES_TO_CONVICT_A_STATEMENT = 3;
 
     /** Returns the mark, which is to be deleted when the request has ended. */
     Path markRunning(String fingerprint, boolean trial) throws IOException {

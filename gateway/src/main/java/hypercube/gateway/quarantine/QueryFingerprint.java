@@ -25,15 +25,16 @@ import org.sparkproject.connect.protobuf.Message;
  *
  * @param executes whether the request runs the query, and does not only plan it
  * @param isStatement whether it is a load, or a statement such as {@code SET}. Those must not wait for suspects.
+ * @param takesKey whether it is a call whose key may show that its version is saved already
  */
-public record QueryFingerprint(String hash, boolean executes, boolean isStatement) {
+public record QueryFingerprint(String hash, boolean executes, boolean isStatement, boolean takesKey) {
     private static final int HASH_DIGITS = 32;
 
     private static final Pattern QUERY_CALL = Pattern.compile(
             "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain|explain_batch)|explain_analyze|show|run)\\s*+\\(");
 
     private static final Pattern STATEMENT = Pattern.compile("(?i)\\s*+(SET|RESET|USE|CREATE|ALTER|DROP|DECLARE"
-            + "|CALL\\s++(\\w++\\.)*+(load|generate|change|rollback|backup|restore|copy_result))\\b");
+            + "|CALL\\s++(\\w++\\.)*+((?<keyed>load|change|rollback)|generate|backup|restore|copy_result))\\b");
 
     /** The other calls follow, cancel or manage work, and must never be refused. A night enters its queries one by one. */
     private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+CALL\\b");
@@ -66,15 +67,17 @@ public record QueryFingerprint(String hash, boolean executes, boolean isStatemen
 
     private static Optional<QueryFingerprint> ofSql(UserContext user, SQL sql, boolean executes) {
         var call = QUERY_CALL.matcher(sql.getQuery());
+        var statement = STATEMENT.matcher(sql.getQuery());
         if (call.lookingAt()) {
             var batch = sql.getNamedArgumentsOrDefault("queries", Expression.getDefaultInstance());
             var text = sql.getNamedArgumentsOrDefault("sql", batch).getLiteral();
             return Optional.of(of(user, call.group("plans") == null, text.hasString() ? text.getString() : sql));
-        } else if (STATEMENT.matcher(sql.getQuery()).lookingAt()) {
+        } else if (statement.lookingAt()) {
             var arguments = new TreeMap<>(sql.getNamedArgumentsMap());
             arguments.keySet().removeAll(Set.of("id", "key"));
             var content = List.of(sql.toBuilder().clearNamedArguments().build(), List.copyOf(arguments.values()));
-            return Optional.of(new QueryFingerprint(of(user, true, content).hash(), true, true));
+            return Optional.of(
+                    new QueryFingerprint(of(user, true, content).hash(), true, true, statement.group("keyed") != null));
         } else if (EXEMPT.matcher(sql.getQuery()).lookingAt()) {
             return Optional.empty();
         }
@@ -86,7 +89,7 @@ public record QueryFingerprint(String hash, boolean executes, boolean isStatemen
         Hasher hasher = Hashing.sha256().newHasher();
         put(user.getUserId(), hasher);
         put(content, hasher);
-        return new QueryFingerprint(hasher.hash().toString().substring(0, HASH_DIGITS), executes, false);
+        return new QueryFingerprint(hasher.hash().toString().substring(0, HASH_DIGITS), executes, false, false);
     }
 
     private static void put(Object value, Hasher hasher) {

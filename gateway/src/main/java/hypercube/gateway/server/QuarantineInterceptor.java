@@ -80,7 +80,9 @@ record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor
     private Optional<Quarantine.Permit> enter(QueryFingerprint query, ServerCall<?, ?> call) {
         try {
             return Optional.of(
-                    query.isStatement() ? quarantine.enterStatement(query.hash()) : quarantine.enter(query.hash()));
+                    query.isStatement()
+                            ? quarantine.enterStatement(query.hash(), query.takesKey())
+                            : quarantine.enter(query.hash()));
         } catch (CodedException refusal) {
             AuthInterceptor.refuse(call, refusal);
         } catch (InterruptedException stopping) {

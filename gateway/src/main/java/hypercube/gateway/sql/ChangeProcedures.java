@@ -10,6 +10,9 @@ import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.quarantine.QueryFingerprint;
+import hypercube.gateway.query.TrackedQuery;
 import hypercube.store.PublishConditions;
 import hypercube.store.Receipt;
 import hypercube.store.Store;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.parser.ParseException;
@@ -94,9 +98,7 @@ final class ChangeProcedures {
         var saved = new AtomicReference<ProcedureResult>();
         try {
             return call.tracked(text, run -> {
-                if (needsRoom) {
-                    call.serverContext().beginWriting(run.query());
-                }
+                refuseUnlessSaved(call, run.query(), needsRoom);
                 run.admit();
                 saved.set(work.get());
                 run.query().note("version", saved.get().rows()[0].getLong(0));
@@ -109,6 +111,35 @@ final class ChangeProcedures {
             }
             LoggerFactory.getLogger(ChangeProcedures.class).warn("Cannot tidy up after a saved version", failed);
             return saved.get();
+        }
+    }
+
+    /** The quarantine and the store's reserve hold back new work, but never the answer that a key's version is saved. */
+    private static void refuseUnlessSaved(ProcedureCall call, TrackedQuery query, boolean needsRoom) {
+        Store store = VersionCatalog.of(call.session()).store();
+        Optional<String> key = conditions(call).key();
+        BooleanSupplier isNew = () -> key.flatMap(store::withKey).isEmpty();
+        try {
+            refuseIfQuarantined(call);
+            if (needsRoom) {
+                call.serverContext().requireRoomFor(call.user());
+                query.writingWhen(isNew);
+            }
+        } catch (CodedException refusal) {
+            if (isNew.getAsBoolean()) {
+                throw refusal;
+            }
+        }
+    }
+
+    private static void refuseIfQuarantined(ProcedureCall call) {
+        if (ConnectExecution.ownsThisThread()) {
+            var execution = ConnectExecution.ofThisThread(call.session().sparkContext());
+            call.serverContext()
+                    .quarantine()
+                    .ifPresent(quarantine -> QueryFingerprint.of(execution.request())
+                            .map(QueryFingerprint::hash)
+                            .ifPresent(quarantine::refuseIfDeferred));
         }
     }
 
@@ -136,7 +167,7 @@ final class ChangeProcedures {
                 call,
                 statement.sql(),
                 statement.target(),
-                !statement.drops(),
+                !statement.onlyRemoves(),
                 draft -> statement.applyTo(draft, call.session()));
     }
 

@@ -58,8 +58,10 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                 .map(target -> new ChangeStatement(sql, plan, target));
     }
 
-    boolean drops() {
-        return plan instanceof DropTable || plan instanceof DropView;
+    boolean onlyRemoves() {
+        LogicalPlan statement = plan instanceof UnresolvedWith with ? with.child() : plan;
+        return Stream.of(DropTable.class, DropView.class, TruncateTable.class, DeleteFromTable.class)
+                .anyMatch(kind -> kind.isInstance(statement));
     }
 
     /** Carries the statement out on the draft of its table. */

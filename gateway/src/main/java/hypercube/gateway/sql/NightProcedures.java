@@ -86,7 +86,9 @@ final class NightProcedures {
     private static ProcedureResult night(ProcedureCall call) throws Exception {
         NightSubmission submission = submissionOf(call);
         ServerContext server = call.serverContext();
-        if (submission.options().clientFolder() == null) {
+        // A night that has begun may only be followed. Any result that it still lacks needs room of its own.
+        if (submission.options().clientFolder() == null
+                && !GatewayFiles.exists(new Path(submission.place(), BatchSummary.FILE))) {
             server.requireRoomFor(call.user());
         }
         server.audit().starting(call.user().name(), "night");

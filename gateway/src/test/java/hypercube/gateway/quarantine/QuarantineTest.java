@@ -68,6 +68,20 @@ class QuarantineTest {
     }
 
     @Test
+    void aCulpritMayHaveItsKeyLookedUpUntilThatCrashesAGatewayToo() throws Exception {
+        start().enterStatement("a1", true);
+        crashAndRestart().enterStatement("a1", true);
+        crashAndRestart().enterStatement("a1", true);
+        Quarantine fourth = crashAndRestart();
+        fourth.enterStatement("a1", true).end(true);
+        fourth.enterStatement("a1", true);
+        fourth.refuseIfDeferred("b2");
+        assertThrows(CodedException.class, () -> fourth.refuseIfDeferred("a1"));
+        Quarantine fifth = crashAndRestart();
+        assertThrows(CodedException.class, () -> fifth.enterStatement("a1", true));
+    }
+
+    @Test
     void aStatementWaitsForNoTrialOrNightAndIsNotBlamedForATrialsCrash() throws Exception {
         start().enterStatement("a1");
         Quarantine second = crashAndRestart();
@@ -191,7 +205,7 @@ class QuarantineTest {
                 plain,
                 fingerprint("ann", call, Map.of("sql", "SELECT 1", "id", "new")).orElseThrow());
         assertEquals(
-                new QueryFingerprint(plain.hash(), false, false),
+                new QueryFingerprint(plain.hash(), false, false, false),
                 fingerprint("ann", "CALL check(:sql)", Map.of("sql", "SELECT 1"))
                         .orElseThrow());
         String batch = "CALL explain_batch(queries => :queries, id => :id)";
