@@ -89,6 +89,10 @@ class TextAndDecimalsTest {
             d = f / 1;                                                   [[0]]
             d / 3 >= 0.0000001;                                          [[1], [2]]
             d = nvl(f, d);                                               [[0]]
+            coalesce(f, d) BETWEEN 1.3 AND 1.4;                          [[1]]
+            coalesce(f, d) IS NOT NULL;                                  [[0], [1], [2]]
+            map_contains_key(map(1.4, 1, 2, 1), d);                      [[2]]
+            NOT map_contains_key(map(nvl(d, 7), 1), f);                  [[1], [2]]
             d < greatest(d, f);                                          [[1]]
             d = if(rand() < 2, f, 0);                                    [[0]]
             d IN (SELECT f FROM wide);                                   [[0]]
@@ -135,6 +139,8 @@ class TextAndDecimalsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             SELECT d FROM wide UNION ALL SELECT f FROM wide
+            SELECT f + 0.001 FROM wide UNION ALL SELECT f * 2 FROM wide UNION ALL SELECT d::DECIMAL(38, 2) FROM wide
+            SELECT coalesce(if(id = 1, 0.001, f * 2), d::DECIMAL(38, 2)) FROM wide
             SELECT d FROM wide INTERSECT SELECT f FROM wide
             SELECT d FROM wide EXCEPT SELECT f FROM wide
             SELECT coalesce(d, 1.4) FROM wide
@@ -166,12 +172,39 @@ class TextAndDecimalsTest {
             SELECT coalesce(d, f) > 0.6 FROM wide GROUP BY coalesce(d, f); [[null], [false], [true], [true]]
             SELECT if(id = 1, f * 0.99, d::DECIMAL(38, 2)) FROM wide;      [[null], [0.00], [1.39], [2.00]]
             SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.97], [2.00]]
-            SELECT map(d, 7)[1.4], element_at(map(d, 7), f), map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
+            SELECT map(d, 7)[1.4], map(d, 7)[f], map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
+            SELECT 1.4 * 0.99 UNION SELECT 1.5 UNION SELECT 2::DECIMAL(38, 2); [[1.39], [1.50], [2.00]]
+            SELECT round(nvl(f, d)), coalesce(f, d)::DECIMAL(9) FROM wide WHERE id = 2; [[2,2]]
+            SELECT map_contains_key(map(1.4, 1), d) FROM wide GROUP BY 1;  [[null], [false]]
             SELECT coalesce(d, '0.1') FROM wide;                           [[0.0], [0.1], [1.0], [2.0]]
             SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.466667]]
             """)
     void otherValuesPass(String sql, String expected) {
+        assertEquals(expected, rows(sql), sql);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            if(id = 0, d::DECIMAL(38, 2), f * 0.99)
+            greatest(d::DECIMAL(38, 2), f / 0.3)
+            nvl(f * 0.99, d::DECIMAL(38, 2))
+            if(id = 1, 0.12345678, d / 3)
+            """)
+    void aRoundedChoiceEqualsItself(String choice) {
+        assertEquals(
+                "[[0], [1], [2]]", rows("SELECT id FROM wide WHERE %1$s IN (SELECT %1$s FROM wide)".formatted(choice)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT count_if(acct = '12345678901234567891') FROM t GROUP BY acct::DOUBLE; [[0], [1]]
+            SELECT d = f FROM wide WHERE id = 1 GROUP BY d = f, f::DECIMAL(38); [[false]]
+            SELECT id, count_if(d = f::DECIMAL(38)) FROM wide GROUP BY id HAVING count_if(d = f) > 0; [[0,1]]
+            SELECT DISTINCT count_if(d = f) OVER (), count_if(d = f::DECIMAL(38)) OVER () FROM wide; [[1,3]]
+            SELECT DISTINCT count(map(d, 1)[f]) OVER (), count(map(d, 1)[f::DECIMAL(38)]) OVER () FROM wide WHERE id < 3; [[1,3]]
+            """)
+    void aWrittenCastElsewhereChangesNothing(String sql, String expected) {
         assertEquals(expected, rows(sql), sql);
     }
 

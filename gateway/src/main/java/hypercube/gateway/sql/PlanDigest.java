@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import hypercube.spark.fixes.ImplicitCast;
 import hypercube.spark.foreign.ForeignTables;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -166,6 +167,10 @@ final class PlanDigest {
             if (!(numbersACte ? addOrdinalOf(value) : add(value))) {
                 return false;
             }
+        }
+        // A written cast may round where an implicit one may not, and only a tag tells them apart.
+        if (node instanceof Cast cast && ImplicitCast.unapply(cast).isEmpty()) {
+            addText("written");
         }
         // Spark keeps a column's identity outside of its fields.
         return !(node instanceof NamedExpression column) || add(column.exprId());

@@ -75,6 +75,8 @@ class PlanDigestTest {
             SELECT 'null' AS text | SELECT NULL::STRING AS text
             SELECT count(a) n FROM t | SELECT count(DISTINCT a) n FROM t
             SELECT cast(a AS BYTE) n FROM t | SELECT try_cast(a AS BYTE) n FROM t
+            SELECT a FROM t WHERE a::DECIMAL(38) = 1.4 | SELECT a FROM t WHERE a::DECIMAL(38) = 1.4::DECIMAL(38)
+            SELECT coalesce(a::DECIMAL(38), 1.4) v FROM t | SELECT coalesce(a::DECIMAL(38), 1.4::DECIMAL(38)) v FROM t
             FROM t ORDER BY a LIMIT 1 | FROM t ORDER BY a DESC LIMIT 1
             WITH v AS (FROM t), w AS (FROM u) FROM v | WITH v AS (FROM t), w AS (FROM u) FROM w
             """)

@@ -243,6 +243,30 @@ class TextParametersTest {
         assertEquals("7", column("SELECT d FROM whole"));
     }
 
+    @Test
+    void soDoesAChangeWhoseSubqueryIsStored() {
+        session.sql("CREATE TABLE spared AS SELECT id, CAST(id AS DECIMAL(38)) AS d FROM t");
+        session.sql("UPDATE spared SET id = -id WHERE d IN (FROM VALUES 1.4, 2.0 LIMIT 5)");
+        session.sql("DELETE FROM spared WHERE d IN (SELECT min(id + 0.4) FROM t)");
+        assertEquals("-2 1", column("SELECT id FROM spared ORDER BY id"));
+    }
+
+    @Test
+    void aDeleteRoundsLikeAQueryBesideAStoredProduct() {
+        session.sql("CREATE TABLE tiny AS SELECT id, CAST(id + 1e-18BD AS DECIMAL(38, 18)) AS y FROM t");
+        String least = " FROM tiny WHERE y <= (SELECT min(y * 1) FROM tiny)";
+        assertEquals("1", column("SELECT id" + least));
+        session.sql("DELETE" + least);
+        assertEquals("2", column("SELECT id FROM tiny"));
+    }
+
+    @Test
+    void aLongDecimalThatIsStackedWithAResultIsNotRounded() {
+        var refusal = assertThrows(
+                Exception.class, () -> column("SELECT stack(2, 2.0 * :half, 12345678901234567891::DECIMAL(38))"));
+        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             2.0 * :half;  x * :half;   3.0 4.5

@@ -36,6 +36,31 @@ private final class ExactComparisons(approximations: Approximations, groupingKey
     case _ => test
   }
 
+  /** BETWEEN, a test for NULL, and rounding to the common type's own places need no choice to fit that type. */
+  def withoutNeedlessCheck(reader: Expression): Expression = reader match {
+    case With(bounds: And, Seq(CommonExpressionDef(value, id)))
+        if isChecked(value) && value.deterministic && !SubqueryExpression.hasSubquery(value) =>
+      bounds.transformUp { case reference: CommonExpressionRef if reference.id == id => value }
+    case _: IsNull | _: IsNotNull if isChecked(reader.children.head) => reader.mapChildren(key)
+    case round @ Round(value, IntegerLiteral(places), _) if isCheckedFor(value, places) =>
+      round.withNewChildren(Seq(unchecked(value), round.scale))
+    case cast @ Cast(value, to: DecimalType, _, _)
+        if ImplicitCast.unapply(cast).isEmpty && isCheckedFor(value, to.scale) =>
+      cast.mapChildren(unchecked)
+    case _ => reader
+  }
+
+  private def isChecked(value: Expression): Boolean = value.dataType.isInstanceOf[DecimalType] && roundsWithin(value)
+
+  private def isCheckedFor(value: Expression, places: Int): Boolean =
+    PartialFunction.cond(value.dataType) { case common: DecimalType => common.scale == places && roundsWithin(value) }
+
+  private def unchecked(value: Expression): Expression = value match {
+    case Choice(branches, rebuild) => rebuild(branches.map(unchecked))
+    case cast: Cast => Opaque(cast)
+    case _ => value
+  }
+
   /** The modes say which way the first operand and the others can be rounded without changing the outcome. */
   private def compared(test: Expression, first: RoundingMode, others: RoundingMode): Expression =
     if (!areRounded(test.children)) test
@@ -141,6 +166,18 @@ private final class ExactComparisons(approximations: Approximations, groupingKey
 
   private object Choice {
     def unapply(value: Expression): Option[(Seq[Expression], Seq[Expression] => Expression)] =
+      parts(value).map { case (branches, rebuild) => (asInResult(branches), rebuild) }
+
+    /** A branch that is rounded where the choice is a result has the same value in a comparison. */
+    private def asInResult(branches: Seq[Expression]): Seq[Expression] = branches.map {
+      case ImplicitCast(cast @ Cast(own, common: DecimalType, _, _))
+          if Unrounded.canCheck(own.dataType, common) &&
+            (approximations.fitsToAmounts(cast) || approximations.excuse(branches, common)) =>
+        ImplicitCast.asWritten(cast)
+      case other => other
+    }
+
+    private def parts(value: Expression): Option[(Seq[Expression], Seq[Expression] => Expression)] =
       Some(value).filter(_ => isFractional(value.dataType) && !isGroupingKey(value)).collect {
         case _: Coalesce | _: Greatest | _: Least => (value.children, value.withNewChildren(_))
         case _: Nvl | _: Nvl2 => (value.children, _.head)

@@ -8,13 +8,24 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
 
 /** Matches the cast that Spark, and not the user, has put around a value, such as a RANGE offset. */
-private object ImplicitCast {
+object ImplicitCast {
   private val Written: TreeNodeTag[Unit] = TreeNodeTag("hypercube.writtenCast")
   private val Wrapper: Int = Int.MinValue
 
   def unapply(cast: Cast): Option[Cast] =
     Option
       .when(Seq(Cast.USER_SPECIFIED_CAST, Cast.BY_TABLE_INSERTION, Written).forall(cast.getTagValue(_).isEmpty))(cast)
+
+  private[fixes] def operandOf(value: Expression): Expression = value match {
+    case ImplicitCast(cast) => cast.child
+    case other => other
+  }
+
+  private[fixes] def asWritten(cast: Cast): Cast = {
+    val copy = cast.copy()
+    copy.setTagValue(Written, ())
+    copy
+  }
 
   /**
    * The plan with these casts taken as written from now on. Parts of it pass the rules again once they are optimised, when a cast
@@ -26,10 +37,7 @@ private object ImplicitCast {
         node.transformExpressionsUpWithPruning(_.containsPattern(CAST))(rule)
       }
     val wrapped = everywhere(plan) {
-      case ImplicitCast(cast) if cast.resolved && isChosen(cast) =>
-        val copy = cast.copy()
-        copy.setTagValue(Written, ())
-        Opaque(copy, Wrapper)
+      case ImplicitCast(cast) if cast.resolved && isChosen(cast) => Opaque(asWritten(cast), Wrapper)
     }
     if (wrapped eq plan) plan else everywhere(wrapped) { case Opaque(cast: Cast, Wrapper) => cast }
   }

@@ -6,10 +6,11 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.spark.sql.catalyst.analysis.TypeCoercion
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
-import org.apache.spark.sql.types.{DecimalType, DoubleType, FloatType, MapType, NumericType}
+import org.apache.spark.sql.types.{DoubleType, FloatType, MapType, NumericType}
 
 /**
  * Spark's common type for two decimals drops places where it would pass 38 digits, and that for a decimal and a text is DOUBLE.
@@ -21,7 +22,8 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
     else {
       val approximations = new Approximations(plan)
       val exact = plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CAST)) {
-        case node if node.resolved =>
+        case marked if marked.resolved =>
+          val node = marked.mapExpressions(CoercedOperand.removedFrom)
           val keys = Some(node).collect { case groups: Aggregate => groups.groupingExpressions }.getOrElse(Nil)
           withCheckedColumns(node, approximations).mapExpressions(mended(_, approximations, keys))
       }
@@ -29,7 +31,8 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
     }
 
   /** For a cell of a VALUES list, which Spark computes before this rule runs. */
-  def inConstant(cell: Expression): Expression = mended(cell, new Approximations(OneRowRelation()), Nil)
+  def inConstant(cell: Expression): Expression =
+    mended(CoercedOperand.removedFrom(cell), new Approximations(OneRowRelation()), Nil)
 
   /** For a column of a VALUES list, which Spark has yet to cast. */
   def checkColumn(cells: Seq[Expression]): Unit = {
@@ -41,10 +44,34 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
       .foreach(common => cells.flatMap(MixedOperands.constant).foreach(Unrounded(_, common).eval()))
   }
 
+  /** The operands that would mean something else if Spark's casts were written out. */
+  def coercedOperands(parent: Expression): Seq[Expression] = parent match {
+    case InSubquery(values, list) =>
+      values.lazyZip(ImplicitCast.columnsOf(list.plan)).map(Seq(_, _)).filter(Unrounded.mayRoundAny).map(_.head)
+    case _: GetMapValue | _: ElementAt =>
+      parent.children.tail.collect { case ImplicitCast(cast) if keepsItsValue(cast).isDefined => cast }
+    case test: MapContainsKey if roundsKeys(test) => test.children.collect { case ImplicitCast(cast) => cast }
+    case _ =>
+      val isComparison = parent.isInstanceOf[BinaryComparison] || parent.isInstanceOf[In]
+      (if (isComparison) Seq(parent.children) else merged(parent))
+        .filter(Unrounded.mayRoundAny)
+        .flatMap(_.collect { case ImplicitCast(cast) => cast })
+  }
+
   private def mended(value: Expression, approximations: Approximations, keys: Seq[Expression]): Expression =
     value.transformDownWithPruning(_.containsPattern(CAST)) {
+      case ofRows if keys.exists(key => ofRows.isInstanceOf[AggregateExpression] || key.semanticEquals(ofRows)) =>
+        mended(ofRows, approximations, Nil)
       case test @ (_: BinaryComparison | _: In | _: InSubquery) =>
         new ExactComparisons(approximations, keys).mended(test)
+      case reader @ (_: With | _: IsNull | _: IsNotNull | _: Round | _: Cast) =>
+        new ExactComparisons(approximations, keys).withoutNeedlessCheck(reader)
+      case test: MapContainsKey if roundsKeys(test) =>
+        val all = MapKeys(ImplicitCast.operandOf(test.left))
+        val one = NamedLambdaVariable("key", MixedOperands.elementType(all.dataType), nullable = false)
+        ArrayContains(
+          ArrayTransform(all, LambdaFunction(NumberKey(one), Seq(one))),
+          NumberKey(ImplicitCast.operandOf(test.right)))
       case lookup @ (_: GetMapValue | _: ElementAt) if lookup.children.head.dataType.isInstanceOf[MapType] =>
         lookup.withNewChildren(Seq(lookup.children.head, unroundedKey(lookup.children.last)))
       case parent =>
@@ -56,6 +83,12 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
               isPassedOver(cast, parent).fold(checks(cast))(If(_, Opaque(cast), checks(cast)))
             case other => other
           }
+    }
+
+  private def roundsKeys(test: MapContainsKey): Boolean =
+    PartialFunction.cond(test.children.map(ImplicitCast.operandOf(_).dataType)) {
+      case Seq(MapType(own: NumericType, _, _), sought: NumericType) =>
+        Unrounded.mayRound(Seq(own, sought), test.right.dataType)
     }
 
   /** Spark casts a subscript to the type of the map's keys. If that changes its value, it is none of them. */

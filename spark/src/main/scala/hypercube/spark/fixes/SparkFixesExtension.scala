@@ -37,6 +37,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectResolutionRule(_ => RefuseRoundedPivotValues)
     extensions.injectResolutionRule(_ => PlainListAgg.InsertInPivots)
     extensions.injectResolutionRule(_ => MatchRangeOffsetsToKey)
+    extensions.injectResolutionRule(_ => CoercedOperand.Insert)
     extensions.injectPlanNormalizationRule(_ => PlainListAgg.Insert)
     extensions.injectPlanNormalizationRule(_ => GuardFilteredArguments)
     extensions.injectPlanNormalizationRule(_ => KeepCastsOfTimes)

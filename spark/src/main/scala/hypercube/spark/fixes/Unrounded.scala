@@ -63,19 +63,20 @@ private object Unrounded {
 
   /** Values that Spark has given a common type, or arrays of it, with a check below each cast that may round. */
   def within(group: Seq[Expression], approximations: Approximations): Seq[Expression] = {
-    val values = group.map {
-      case ImplicitCast(cast) => cast.child
-      case other => other
-    }
-    lazy val types = values.map(value => elementType(value.dataType)).distinct
-    lazy val common = elementType(group.head.dataType)
-    lazy val needsChecks = mayRound(types, common) && !approximations.excuse(values, common)
+    lazy val needsChecks =
+      mayRoundAny(group) && !approximations.excuse(group.map(ImplicitCast.operandOf), elementType(group.head.dataType))
     group.map {
       case done @ Cast(_: Unrounded, _, _, _) => done
       case ImplicitCast(cast) if canCheck(cast.child.dataType, cast.dataType) && needsChecks =>
         cast.withNewChildren(Seq(Unrounded(cast.child, cast.dataType)))
       case other => other
     }
+  }
+
+  def mayRoundAny(group: Seq[Expression]): Boolean = group.headOption.exists { first =>
+    mayRound(
+      group.map(value => elementType(ImplicitCast.operandOf(value).dataType)).distinct,
+      elementType(first.dataType))
   }
 
   /** A text that is cast to a decimal outside a comparison is being assigned to a column, which may round it. */

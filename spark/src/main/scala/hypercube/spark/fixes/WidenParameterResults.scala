@@ -62,7 +62,11 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
               if (Unrounded.mayRound(column.map(_.dataType), common)) DoubleType else common
           }
         }
-        Stack(stack.children.head +: cells.map { case (cell, at) => types(at % width).fold(cell)(cast(cell, _)) })
+        def checked(cell: Expression, to: DataType): Expression =
+          if (!isResult(cell) && Unrounded.mayRound(cell.dataType, to)) Unrounded(cell, to) else cell
+        Stack(stack.children.head +: cells.map { case (cell, at) =>
+          types(at % width).fold(cell)(to => cast(checked(cell, to), to))
+        })
       case _ => stack
     }
 

@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
@@ -14,10 +18,12 @@ import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
 import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Offset;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.Window;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -35,11 +41,27 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     private static final List<Class<?>> MAY_CHOOSE =
             List.of(GlobalLimit.class, Offset.class, Sample.class, Window.class, Aggregate.class, Deduplicate.class);
 
+    /** The extension's DerivedValues reads this, since how a decimal is compared depends on how it was computed. */
+    private static final TreeNodeTag<LogicalPlan> STORED_FROM = new TreeNodeTag<>("hypercube.storedFrom");
+
     private final List<LogicalPlan> subqueries;
     private final Map<LogicalPlan, LogicalRDD> stored = new HashMap<>();
 
     private StoredSubqueries(LogicalPlan statement) {
-        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
+        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll()).stream()
+                .map(StoredSubqueries::belowCasts)
+                .toList();
+    }
+
+    /** Spark's casts for an IN may round. They stay in the statement, so that the comparison can be made exact. */
+    private static LogicalPlan belowCasts(LogicalPlan subquery) {
+        boolean onlyCasts = subquery instanceof Project casts
+                && casts.output().size() == casts.child().output().size()
+                && casts.projectList()
+                        .forall(column -> !((Expression) column)
+                                .exists(part ->
+                                        !(part instanceof Alias || part instanceof Cast || part instanceof Attribute)));
+        return onlyCasts ? subquery.children().head() : subquery;
     }
 
     static LogicalPlan in(LogicalPlan plan) {
@@ -69,7 +91,9 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     public LogicalPlan apply(LogicalPlan plan) {
         LogicalRDD rows = stored.computeIfAbsent(
                 plan.canonicalized(), first -> ReplicatedCheckpoint.of(Dataset.ofRows(SparkSession.active(), plan)));
-        return StandIn.of(plan, rows.newInstance());
+        LogicalPlan standIn = StandIn.of(plan, rows.newInstance());
+        standIn.setTagValue(STORED_FROM, plan);
+        return standIn;
     }
 
     private static boolean mayChoose(LogicalPlan step) {
