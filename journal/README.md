@@ -46,6 +46,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
 - [A cancelled task cost an executor its shards](bug-cancelled-task-abandons-runtime.md)
 - [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
+- [A Cartesian product fetched more rows than its estimate, and reported few of them](bug-cartesian-product-outside-estimate.md)
 - [A filter on a local time lost rows where the clocks change](bug-cast-time-compared-uncast.md)
 - [A single cell joined on the wrong column of a window](bug-cell-reads-wrong-column.md)
 - [One loss could exhaust a single cell whose second fetch was still under way](bug-cell-started-beside-its-fetch.md)
@@ -119,6 +120,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
 - [A date parameter in October 1582 changed](bug-date-parameter-changes.md)
 - [A gateway that died in a backup left its copy for ever](bug-dead-backup-leaves-its-copy.md)
+- [A query whose retry budget was spent started tasks for ever](bug-declined-tasks-spin.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
@@ -214,6 +216,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
 - [Survivors were fetched outside any budget](bug-looked-up-rows-pass-estimate.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
+- [`cluster accept-loss` succeeded although a survivor was not waiting yet](bug-loss-accepted-too-early.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
 - [`cluster accept-loss` succeeded although the cluster went on waiting](bug-loss-half-accepted.md)
 - [A store that was copied without its dot files answered wrongly after damage](bug-lost-checksum-files.md)
@@ -226,11 +229,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A comparison with text that is not UTF-8 missed its rows](bug-malformed-literal-skips-rows.md)
 - [A malformed VARIANT ended a gateway, or spoilt a table's file](bug-malformed-variant.md)
 - [A table of 124,000 files took no more rows](bug-many-files-refused.md)
+- [`map_contains_key` and `stack` dropped digits](bug-map-key-and-stack-drop-digits.md)
 - [A join's RDD had no reserve after a typed `map`](bug-mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
 - [A MERGE dropped the column that it was told to add](bug-merge-evolution-ignored.md)
 - [The migration recorded a damaged copy's checksum for good](bug-migration-trusts-one-copy.md)
+- [A division by zero was reported as `SLACK_EXHAUSTED`](bug-mistake-reported-as-slack.md)
 - [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
 - [A table's name could not have the time in it](bug-name-with-the-time-in-it.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
@@ -318,6 +323,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [A user who may write nowhere missed input while two NameNodes claimed to lead](bug-read-only-user-misses-input.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
+- [A client could not go on reading after a broken connection](bug-reattached-client-loses-its-place.md)
 - [A block that was closed by a recovery did not survive a loss of power](bug-recovered-close-is-not-synced.md)
 - [On another site's HDFS, a block that a recovery closed was not synced](bug-recovered-close-on-another-hdfs.md)
 - [One lost executor repeated and lost rows above a recursion or `aes_encrypt`](bug-recursion-and-encryption-lose-rows.md)
@@ -352,11 +358,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](bug-rollup-totals.md)
+- [A rounded choice did not equal itself](bug-rounded-choice-differs-from-itself.md)
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
 - [A DELETE overwrote a column in the rows that it kept](bug-row-operation-column-overwritten.md)
 - [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
 - [A load from an HDFS in safe mode failed with "Cannot set times"](bug-safe-mode-refusal-names-no-way-out.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
+- [A repeat of saved work was reported as failed](bug-saved-repeat-is-refused.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](bug-second-copy-outside-estimate.md)
 - [A distinct count of sessions depended on the aggregate before it](bug-session-counts-depend-on-order.md)
@@ -369,6 +377,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A self-join of text files lost rows](bug-shared-text-scan-drops-rows.md)
 - [A shell that used `EXECUTE` still stops because of another client's view](bug-shell-blamed-for-an-earlier-view.md)
 - [After a failover the shell restored a view's earlier path](bug-shell-failover-restores-old-view.md)
+- [A shell that had renamed a view stopped at a failover](bug-shell-lost-after-a-rename.md)
 - [The shell lost its session at its second failover](bug-shell-lost-at-second-failover.md)
 - [After a failover the shell read another gateway's view](bug-shell-reads-older-global-view.md)
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
@@ -399,10 +408,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
 - [A cancelled task's stop arrived late, and could cost its executor](bug-stop-arrives-late.md)
 - [A gateway whose driver had stopped gave PySpark an error without a code](bug-stopped-driver-has-no-code.md)
+- [An overwrite that the reserve stopped had deleted the previous result](bug-stopped-overwrite-loses-result.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
 - [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
+- [DELETE and UPDATE compared a stored subquery inexactly](bug-stored-subquery-is-rounded.md)
 - [A correlated subquery beside a union failed with "key not found"](bug-subquery-and-union.md)
 - [A join in a single cell's subquery passed the first estimate](bug-subquery-of-a-cell-outgrows-estimate.md)
 - [`cluster up` left the embedded store's pins and results behind](bug-takeover-drops-pins-and-results.md)
@@ -414,9 +425,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
 - [A secure cluster could not copy large blocks again](bug-tls-drops-end-of-copy.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
+- [Hadoop's tools could not write to a cluster with small disks](bug-tools-lack-the-block-size.md)
 - [A null-safe comparison with a subquery failed in a join](bug-total-taken-for-a-join-key.md)
 - [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
 - [A transposed view mixed two versions](bug-transposed-view-mixes-versions.md)
+- [A truncated block file was never replaced, and the cluster was called whole](bug-truncated-copy-counts.md)
 - [With three storage machines, a block with two damaged copies is never mended](bug-two-damaged-copies-stay.md)
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
 - [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
@@ -432,6 +445,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query that was not reduced got a bound in place of its exact estimate](bug-unreduced-query-gets-a-bound.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [A query with an unset variable was published as having no hits](bug-unset-variable-finds-nothing.md)
+- [An UPDATE lost and doubled rows when its subquery was computed twice](bug-update-reads-two-attempts.md)
 - [An upgraded node restarted on the old build](bug-upgrade-keeps-old-build.md)
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
@@ -453,6 +467,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)
 - [The store told Spark that wide tables were small](bug-wide-tables-in-sparks-joins.md)
+- [A written cast was taken for an implicit one](bug-written-cast-taken-for-implicit.md)
 - [A sound file with a wrong `.crc` was refused in a read-only store](bug-wrong-crc-in-read-only-store.md)
 - [A wrong cluster file made a coordinator of a machine without data](bug-wrong-file-promotes-worker.md)
 - [A self-join over XML with one bad value lost rows](bug-xml-self-join.md)

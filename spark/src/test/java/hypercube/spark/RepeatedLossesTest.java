@@ -8,13 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.core.schedule.TaskAttempt;
 import hypercube.spark.batch.SurvivorRdd;
 import hypercube.spark.driver.DriverRuntime;
 import hypercube.spark.driver.JoinRdd;
 import hypercube.spark.driver.RequestHandler;
 import hypercube.spark.executor.DriverRequest;
 import hypercube.spark.executor.ExecutorRuntime;
+import hypercube.spark.executor.FailureReply;
 import hypercube.spark.executor.MapOutputLocations;
+import hypercube.spark.executor.MessageSerializer;
 import hypercube.spark.executor.RemapCommand;
 import hypercube.spark.executor.SurvivorLocation;
 import hypercube.spark.fuzz.Snapshots;
@@ -29,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.executor.CommitDeniedException;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.Lineage;
@@ -149,6 +153,20 @@ class RepeatedLossesTest {
                                     .isDefined());
                 }
             });
+        }
+    }
+
+    @Test
+    void aSpentBudgetFailsItsTasksAlthoughTheLastOneWasOnlyDeclined() {
+        try (var query = Hypercube.scope(spark)) {
+            var handler = find(JoinRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
+                    .handler();
+            byte[] declined = MessageSerializer.write(new CommitDeniedException("Not now", 0, 0, 0));
+            handler.answer(new DriverRequest.Failed(new TaskAttempt(0, -2, "none", 0, 0), Option.apply(declined)));
+
+            var refusal = (FailureReply) handler.answer(new DriverRequest.Refetch("none", 1_000_000_000, 0));
+            Throwable cause = MessageSerializer.read(refusal.cause());
+            assertTrue(cause.getMessage().contains("SLACK_EXHAUSTED"), cause::toString);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.BitSet
 import scala.collection.mutable
 import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.report.RetryBudgetExhaustedException
@@ -92,7 +93,7 @@ private final class TaskRequestHandler(
       }
     case DriverRequest.Descriptor => descriptor
     case DriverRequest.Failed(attempt, cause) =>
-      failure = cause.orElse(failure)
+      failure = cause.filterNot(isBlameless).orElse(failure)
       joinScheduler.failed(attempt)
     case DriverRequest.StoppedEarly(attempt) => joinScheduler.stoppedEarly(attempt)
     case DriverRequest.Refetch(executor, rows, bytes) =>
@@ -118,6 +119,10 @@ private final class TaskRequestHandler(
   }
 
   def takeRenewedRows(): Long = joinScheduler.takeRenewedRows()
+
+  /** Spark counts no such failure, so tasks that were refused with it would be started for ever. */
+  private def isBlameless(cause: Array[Byte]): Boolean =
+    Try(MessageSerializer.read[Throwable](cause)).toOption.exists(SparkSchedulerState.isBlameless)
 
   private def refuse(reason: String): FailureReply = FailureReply(
     failure.getOrElse(MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
