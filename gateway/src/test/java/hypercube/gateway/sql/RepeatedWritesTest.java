@@ -110,6 +110,13 @@ class RepeatedWritesTest {
     }
 
     @Test
+    void anOverwriteLeavesTheStagedFilesOfOneThatBeganLater() {
+        var staged = new File(out, ".spark-staging-later/_files/rows");
+        hundredRows(() -> FileUtils.touch(staged)).mode("overwrite").parquet(out.toString());
+        assertTrue(staged.exists());
+    }
+
+    @Test
     void aDynamicOverwriteReplacesOnlyItsOwnPartitions() {
         var first = List.of(create(1, "a b"), create(2, "c:%"), create(3, null));
         for (var rows : List.of(first, List.of(create(4, "c:%"), create(5, "d")))) {

@@ -38,7 +38,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
   override def deleteWithJob(files: FileSystem, target: Path, recursive: Boolean): Boolean =
     if (target == files.makeQualified(new Path(path)) && files.getFileStatus(target).isDirectory) {
       replacesAll = true
-      deleteChildren(files, _.startsWith(FileCommitProtocol.getStagingDir(path, "").getName))
+      deleteChildren(files, isStaging)
       true
     } else super.deleteWithJob(files, target, recursive)
 
@@ -48,7 +48,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
     for (lost <- reported.find(file => !present(new Path(file).getName)))
       throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
-    if (replacesAll) deleteChildren(files, _ != ownFolder.getName)
+    // Two overwrites that deleted each other's staged files here would leave no result at all.
+    if (replacesAll) deleteChildren(files, !isStaging(_))
     super.commitJob(job, tasks)
     val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
     // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
@@ -57,6 +58,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
   }
 
   override def abortJob(job: JobContext): Unit = tidy(job)
+
+  private def isStaging(name: String): Boolean = name.startsWith(FileCommitProtocol.getStagingDir(path, "").getName)
 
   /** The mark of success goes first, so that it never stands beside part of a result. */
   private def deleteChildren(files: FileSystem, isChosen: String => Boolean): Unit =

@@ -1,0 +1,13 @@
+# Two overwrites at once left an empty folder
+
+**Found by.** An independent tester, who tried the overwrite that keeps the previous result until its own is complete.
+
+**How it showed.** Ten of twelve races on HDFS left no rows, and in five of those one write reported success.
+
+**Cause.** As it committed, each write deleted everything but its own staging folder, and so the other's.
+
+**Fix.** A commit deletes no staging folder. A write publishes only after it has deleted, so at most one of two can delete the other's files. Both may still succeed, which is the known issue `two-overwrites-keep-both`.
+
+**Test.** `RepeatedWritesTest.anOverwriteLeavesTheStagedFilesOfOneThatBeganLater`.
+
+**Cost.** None.
