@@ -436,6 +436,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
 - [A night that ended released the version of another night](bug-two-nights-share-a-pin.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
+- [Two overwrites at once left an empty folder](bug-two-overwrites-leave-nothing.md)
 - [A join mixed two readings of an RDD, and lost rows](bug-two-readings-of-an-rdd.md)
 - [Two outdated copies with different stamps were not both replaced](bug-two-stamps-never-mended.md)
 - [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
@@ -463,6 +464,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A cluster was called whole between two tries to copy a block](bug-whole-between-two-tries.md)
 - [A cluster was called whole while a retired machine had the only copies](bug-whole-while-copies-are-gone.md)
 - [A cluster was whole although a copy was known to be damaged, or had lost a file](bug-whole-with-a-bad-copy.md)
+- [Some values beside a wide decimal are still rounded, and some good queries fail](bug-wide-decimal-still-rounded.md)
 - [A table of long texts was broadcast](bug-wide-rows-are-copied.md)
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)

@@ -1,5 +1,6 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -206,6 +207,27 @@ class TextAndDecimalsTest {
             """)
     void aWrittenCastElsewhereChangesNothing(String sql, String expected) {
         assertEquals(expected, rows(sql), sql);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT id, CAST(sum(f) AS DECIMAL(38)) FROM wide GROUP BY id HAVING sum(d) = sum(f); [[0,0]]
+            SELECT map(d, 7)['1.4'] FROM wide WHERE id = 1;                                      [[null]]
+            """)
+    @KnownIssue(name = "wide-decimal-still-rounded", failsWith = "rounded")
+    void neitherDoesAnEqualCastOrAQuoteRoundAFraction(String sql, String expected) {
+        assertEquals(expected, rows(sql), "rounded");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT d::DECIMAL(38, 2) FROM wide UNION ALL SELECT if(id = 1, f * 0.999, 0.0000) FROM wide
+            VALUES (map_contains_key(map(1.4, 1, 2, 2), 2::DECIMAL(38)))
+            SELECT map(1, 5, 2, 6)[bigint(id)] FROM wide GROUP BY CAST(bigint(id) AS INT)
+            """)
+    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "It failed")
+    void keepingDigitsFailsNoGoodQuery(String sql) {
+        assertDoesNotThrow(() -> rows(sql), "It failed");
     }
 
     @Test
