@@ -57,8 +57,9 @@ class KernelFuzzTest {
                             .forall(call -> call.exists(part ->
                                     KEEPING_DIGITS.contains(part.getClass().getSimpleName())));
             var compiler = keepsDigits && template.hasKernel() ? new KernelCompiler(() -> {}) : asMended;
-            long values =
-                    compiler == asMended ? mendedValues : round.planner.withoutFixes(() -> round.check(sql, compiler));
+            long values = compiler == asMended
+                    ? mendedValues
+                    : round.planner.withoutFixes(() -> round.check(sql, compiler, new Random(seed)));
             if (template.hasKernel()) {
                 assertTrue(
                         compiler.callsWithoutKernel().isEmpty(), () -> sql + " has " + compiler.callsWithoutKernel());
@@ -139,6 +140,10 @@ class KernelFuzzTest {
 
         /** Returns how many values the kernels gave. */
         long check(String sql, KernelCompiler compiler) {
+            return check(sql, compiler, random);
+        }
+
+        long check(String sql, KernelCompiler compiler, Random dice) {
             CompiledExpression planned;
             try {
                 planned = planner.plan(sql, calls.constants);
@@ -151,7 +156,7 @@ class KernelFuzzTest {
                 return 0;
             }
             return planner.underSettings(() -> {
-                var check = new ExpressionCheck(sources, planned.bound(), random);
+                var check = new ExpressionCheck(sources, planned.bound(), dice);
                 check.checkWhole(planned.create(0, () -> {}));
                 return check.checkKernels(compiler.compile(planned.bound()));
             });
