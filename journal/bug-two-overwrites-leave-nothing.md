@@ -8,6 +8,8 @@
 
 **Fix.** A commit deletes no staging folder. A write publishes only after it has deleted, so at most one of two can delete the other's files. Both may still succeed, which is the known issue `two-overwrites-keep-both`.
 
-**Test.** `RepeatedWritesTest.anOverwriteLeavesTheStagedFilesOfOneThatBeganLater`.
+A slow overwrite that a quick one had stopped also deleted the quick one's confirmed result, and then failed. Its retried tasks had made its files anew. So a commit now first looks for the folder that only its job's start makes.
+
+**Test.** `RepeatedWritesTest.anOverwriteLeavesTheStagedFilesOfOneThatBeganLater` and `anOverwriteThatALaterOneHasStoppedDeletesNothing`.
 
 **Cost.** None.

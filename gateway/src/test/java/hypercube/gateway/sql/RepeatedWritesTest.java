@@ -116,6 +116,18 @@ class RepeatedWritesTest {
         assertTrue(staged.exists());
     }
 
+    /** It has all its files, as if its tasks had run again since. */
+    @Test
+    void anOverwriteThatALaterOneHasStoppedDeletesNothing() {
+        var published = new File(out, "rows");
+        var write = hundredRows(() -> {
+            FileUtils.deleteDirectory(new File(out.listFiles()[0], "_temporary"));
+            FileUtils.touch(published);
+        });
+        assertThrows(FileNotFoundException.class, () -> write.mode("overwrite").parquet(out.toString()));
+        assertTrue(published.exists());
+    }
+
     @Test
     void aDynamicOverwriteReplacesOnlyItsOwnPartitions() {
         var first = List.of(create(1, "a b"), create(2, "c:%"), create(3, null));

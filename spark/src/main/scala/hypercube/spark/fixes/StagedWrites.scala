@@ -44,6 +44,9 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val files = ownFolder.getFileSystem(job.getConfiguration)
+    // Tasks that run again make the staged files anew, but only the job's start makes this folder.
+    if (!files.exists(new Path(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)))
+      throw new FileNotFoundException(s"$ownFolder has been deleted, perhaps by another write to $path.")
     lazy val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
     for (lost <- reported.find(file => !present(new Path(file).getName)))
