@@ -90,7 +90,7 @@ $race --nights securities --queries 1000 --query-seed 4705 --limit 200 --runs 1
 
 ## The nights at 47afb433
 
-[Performance](../docs/performance.md#the-current-build) has the commands, the machine and each run's seconds. These are the same runs' other figures, in order.
+[Performance](../docs/performance.md#on-one-machine) has the commands, the machine and each run's seconds. These are the same runs' other figures, in order.
 
 | | Varied | Layered | Marketplace | Securities |
 |---|--:|--:|--:|--:|
