@@ -32,6 +32,9 @@ A review of `0206446c` found 26 limits in the documents that weaken a promise. W
 | 25 | Neither the full size, 1,000 machines nor the deadline is claimed | [Six billion transfers have been run](the-ladder.md). Open: `no-query-on-1000-machines`, `deadline-not-shown` |
 | 26 | The single round is for each block, and a night adds passes before it | No bug. The brief's cyclic and chain joins are one block each, and `--no-reduce` leaves the passes out |
 
+The steps of row 6 were followed once on a secure local cluster, whose store was emptied in between. An analyst's token, limit and result came back, and so did the table.
+The form for a cluster without security was not run.
+
 ## Limits that are bugs
 
 The documents or the journal admitted these at `174657d2`, and the known issues did not have them. No failed attempt at a fix is recorded for any. Only the first was reproduced for this review.
