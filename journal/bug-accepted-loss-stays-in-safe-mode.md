@@ -10,4 +10,4 @@
 
 **Test.** `SafeModeTimeoutTest`.
 
-**Cost.** Such a start takes 10 s longer than another. If the node is restarted within those seconds and the same happens again, the operator must run Hadoop's `dfsadmin -safemode forceExit`. An independent tester has reproduced that twice, and it is open.
+**Cost.** Such a start takes 10 s longer than another. A restart within those seconds needed [a fix of its own](bug-restart-forgets-accepted-loss.md).

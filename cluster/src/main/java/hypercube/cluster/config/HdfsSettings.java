@@ -26,6 +26,9 @@ public final class HdfsSettings {
     /** In a journal's or a NameNode's environment, what accepted losses have added to the name of the log. */
     public static final String LOG_SUFFIX_VARIABLE = "HYPERCUBE_EDIT_LOG_SUFFIX";
 
+    /** The same among a NameNode's settings. It is empty if no loss has been accepted. */
+    public static final String ACCEPTED_LOSSES = "hypercube.accepted-losses";
+
     private static final String LOG_SUFFIX = "${env." + LOG_SUFFIX_VARIABLE + ":-}";
 
     private static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
@@ -113,6 +116,7 @@ public final class HdfsSettings {
         nameTheNameNodes(spec, settings);
         var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
         settings.set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE + LOG_SUFFIX)
+                .set(ACCEPTED_LOSSES, LOG_SUFFIX)
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 .set(StoreDisk.NEVER_STALE_PREFIX + SERVICE, true)

@@ -65,6 +65,12 @@ class LogNameTest {
     }
 
     @Test
+    void aNameNodeIsToldOfALossOnlyOnceItIsAccepted() {
+        assertEquals("", setting(HdfsSettings.ACCEPTED_LOSSES, BEFORE));
+        assertEquals(idOf(AFTER), idOf(BEFORE) + setting(HdfsSettings.ACCEPTED_LOSSES, AFTER));
+    }
+
+    @Test
     void aLossThatAnEarlierBuildRecordedKeepsTheName() {
         List<Loss> earlier = List.of(new Loss("1", "m3"));
         assertEquals(idOf(BEFORE), idOf(new LogName(earlier)));

@@ -1,5 +1,6 @@
 package org.apache.hadoop.hdfs.server.namenode;
 
+import hypercube.cluster.config.HdfsSettings;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
@@ -90,6 +91,7 @@ public final class ConfirmingNameNode extends NameNode {
                 var journals = FSNamesystem.getSharedEditsDirs(getConf()).get(0);
                 term = JournalEpochs.termOf(writer, journals, getConf());
                 skipBlockNumbers();
+                new GivenUpStamps(namesystem).skipOnceFor(getConf().get(HdfsSettings.ACCEPTED_LOSSES, ""));
                 ((DamageRecordingRpcServer) getRpcServer()).recordRefusedReports();
             } catch (IOException | RuntimeException failure) {
                 doImmediateShutdown(failure);

@@ -50,9 +50,7 @@ abstract class NameNodePair {
         while (ports.size() < 4) {
             ports.add(ReservedPorts.take());
         }
-        for (int i = 0; i < 3; i++) {
-            startJournal("journal" + i);
-        }
+        startJournals();
         NameNode.format(settings("first"));
         FileUtils.copyDirectory(
                 folder.resolve("first").toFile(), folder.resolve("second").toFile());
@@ -65,6 +63,13 @@ abstract class NameNodePair {
 
     NameNode startNameNode(Configuration settings) throws IOException {
         return new ConfirmingNameNode(settings);
+    }
+
+    /** Gives a standby on the same disk. */
+    NameNode restart(NameNode namenode, Configuration settings) throws IOException {
+        namenode.stop();
+        namenode.join();
+        return startNameNode(settings);
     }
 
     void deposeTheFirstAndMake(String path) throws IOException {
@@ -90,6 +95,12 @@ abstract class NameNodePair {
         var task = new FutureTask<>(work);
         new Thread(task).start();
         return task;
+    }
+
+    void startJournals() throws IOException {
+        for (int i = 0; i < 3; i++) {
+            startJournal("journal" + i);
+        }
     }
 
     private void startJournal(String name) throws IOException {
