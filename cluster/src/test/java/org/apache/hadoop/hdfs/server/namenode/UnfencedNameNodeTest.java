@@ -79,6 +79,26 @@ class UnfencedNameNodeTest extends NameNodePair {
         assertReaderIsRefused("does not tell whether it leads");
     }
 
+    @Test
+    void andWhileAStandbyTellsOfLaterChangesThanTheLeader() throws Exception {
+        first = restart(first, tellingOfChanges("first"));
+        second = restart(second, tellingOfChanges("second"));
+        first.transitionToActive();
+        first.getRpcServer().mkdirs("/old/earlier", FsPermission.getDirDefault(), true);
+        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
+
+        second.transitionToActive();
+        second.getRpcServer().mkdirs("/old/new", FsPermission.getDirDefault(), true);
+        second.transitionToStandby();
+        assertReaderIsRefused("has later changes");
+    }
+
+    private Configuration tellingOfChanges(String namenode) {
+        Configuration settings = settings(namenode);
+        settings.setBoolean("dfs.namenode.state.context.enabled", true);
+        return settings;
+    }
+
     private void assertReaderIsRefused(String reason) {
         Configuration settings = beginningAt("first,second");
         List<PrivilegedAction<Throwable>> reads = List.of(
