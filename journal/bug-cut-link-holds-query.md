@@ -15,6 +15,6 @@ We first tried counting the executor as lost for the round alone. But then even 
 Counting an executor's failures would not do either, since a damaged file would then cost executors.
 
 **Cost.** The first query still waits for the task's failure and for the check, which takes up to 15 s. On four machines with that link cut for 110 s, it took 49 s, and the next 14 took 4 to 7 s, as without the cut.
-Any other `IOException` costs two requests to the NameNode. At most a quarter of the executors, or one, are withdrawn at a time. A worker that reaches the NameNode but no copy of a block is not noticed.
+Any other `IOException` costs two requests to the NameNode. At most a quarter of the executors, or one, are withdrawn at a time. A worker that reaches the NameNode but no copy of a block [is not noticed](hdfs-bugs-left-open.md#worker-without-datanodes-gets-work).
 
 **Test.** `UnreadableInputTest`. It now names a store that the cut-off executor cannot reach, and its four runs share one cluster. It also checks that neither a damaged file nor an outage costs an executor.

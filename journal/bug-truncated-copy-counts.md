@@ -8,7 +8,7 @@
 
 **Fix.** It also compares each finished copy's block file with the length that the DataNode remembers, and checks again under the lock that keeps an append or a recovery from beginning.
 A short copy is reported as damaged, and the DataNode neither forgets nor deletes it. The NameNode replaces it like any damaged copy, and keeps it if no other is intact.
-A truncated `.meta` file is still noticed only by a read.
+A truncated `.meta` file needed [a fix of its own](bug-truncated-checksums-count.md).
 
 **Test.** `DamagedReplicaRemoverTest.aTruncatedCopyIsReplacedButTheLastRemainsAreKept`.
 

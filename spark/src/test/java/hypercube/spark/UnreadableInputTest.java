@@ -2,9 +2,12 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -14,8 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.SparkException;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -26,6 +32,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.sql.hypercube.UnreachableStorePlugin;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.SerializableConfiguration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,22 +45,50 @@ class UnreadableInputTest {
     private static final int EXECUTORS = 3;
     private static final long SPLIT_ROWS = 10_000;
     private static final String NO_TAKEOVER = "The others did not take over";
+    private static final String NO_BLOCKS = ".no-blocks";
 
     /** Spark chooses where each attempt runs, so one good outcome could be luck. */
     @Test
     void itsCellIsJoinedByTheOthersEveryTime(@TempDir Path folder) throws Exception {
-        Map<String, Object> settings = Map.ofEntries(
-                Map.entry("spark.hypercube.workers", EXECUTORS),
-                Map.entry("spark.plugins", UnreachableStorePlugin.class.getName()),
-                Map.entry("spark.hadoop.fs.linked.impl", LinkedStore.class.getName()),
-                Map.entry("spark.hypercube.store", "linked://" + folder));
-        try (var spark = LocalSpark.cluster(EXECUTORS, 1, 1024, settings)) {
+        try (var spark = LocalSpark.cluster(EXECUTORS, 1, 1024, settings(folder))) {
             assertOtherFailuresCostNoExecutor(spark, folder);
             for (int run = 0; run < 4; run++) {
                 FileUtils.cleanDirectory(folder.toFile());
                 assertTheOthersJoinItsCell(spark, folder.toFile());
             }
         }
+    }
+
+    @Test
+    @KnownIssue(name = "worker-without-datanodes-gets-work", failsWith = "The cut-off executor still gets work")
+    void anExecutorThatReachesOnlyTheNameNodeGetsNoMoreWork(@TempDir Path folder) throws Exception {
+        try (var spark = LocalSpark.cluster(2, 1, 1024, settings(folder))) {
+            new ExecutorProcesses(spark).awaitGreeted(2);
+            var oneTaskEach =
+                    JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of(0, 1), 2);
+            var executors = oneTaskEach.map(any -> SparkEnv.get().executorId());
+            String cutOff = executors.collect().get(0);
+            Files.createFile(folder.resolve(cutOff + NO_BLOCKS));
+            URI file = URI.create("linked://" + Files.write(folder.resolve("rows"), new byte[1]));
+            var hadoop = new SerializableConfiguration(spark.sparkContext().hadoopConfiguration());
+            try {
+                oneTaskEach.foreach(any -> FileSystem.get(file, hadoop.value())
+                        .open(new org.apache.hadoop.fs.Path(file))
+                        .close());
+            } catch (Exception everyAttemptRanThere) {
+                assertInstanceOf(BlockMissingException.class, everyAttemptRanThere.getCause());
+            }
+            assertTrue(Files.exists(folder.resolve("struck")), "The fault did not strike");
+            assertFalse(executors.collect().contains(cutOff), "The cut-off executor still gets work");
+        }
+    }
+
+    private static Map<String, Object> settings(Path store) {
+        return Map.ofEntries(
+                Map.entry("spark.hypercube.workers", EXECUTORS),
+                Map.entry("spark.plugins", UnreachableStorePlugin.class.getName()),
+                Map.entry("spark.hadoop.fs.linked.impl", LinkedStore.class.getName()),
+                Map.entry("spark.hypercube.store", "linked://" + store));
     }
 
     private static void assertOtherFailuresCostNoExecutor(SparkSession spark, Path signals) throws Exception {
@@ -123,6 +158,16 @@ class UnreadableInputTest {
                 throw new IOException("The NameNode does not answer");
             }
             return super.getFileStatus(store);
+        }
+
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferBytes) throws IOException {
+            File signals = pathToFile(file).getParentFile();
+            if (new File(signals, SparkEnv.get().executorId() + NO_BLOCKS).exists()) {
+                FileUtils.touch(new File(signals, "struck"));
+                throw new BlockMissingException(file.toUri().getPath(), "No DataNode answers", 0);
+            }
+            return super.open(file, bufferBytes);
         }
     }
 

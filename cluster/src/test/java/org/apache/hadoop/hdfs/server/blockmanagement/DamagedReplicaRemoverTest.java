@@ -4,7 +4,10 @@ import static org.apache.hadoop.hdfs.InProcessHdfs.ANY_PORT;
 import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import hypercube.testing.KnownIssue;
+import hypercube.testing.ReservedPorts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -17,11 +20,14 @@ import java.util.Random;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.client.BlockReportOptions;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
@@ -49,6 +55,7 @@ class DamagedReplicaRemoverTest {
     private final byte[] bytes = new byte[4096];
     private boolean scansCopies = true;
     private boolean runsPlugin = true;
+    private String address = ANY_PORT;
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
@@ -241,6 +248,63 @@ class DamagedReplicaRemoverTest {
     }
 
     @Test
+    void truncatedChecksumsAreReportedThoughNobodyReadsThem() throws Exception {
+        stop();
+        scansCopies = false;
+        runsPlugin = false;
+        start();
+        Configuration coarse = settings();
+        coarse.setInt("dfs.bytes-per-checksum", 2048);
+        try (DFSClient client = client();
+                DFSClient coarseClient = new DFSClient(namenode.getNameNodeAddress(), coarse)) {
+            // The second writer's sound files are shorter than the first one's damaged ones.
+            for (DFSClient writer : List.of(client, coarseClient)) {
+                ExtendedBlock block = writeThreeCopies(writer);
+                String name = block.getBlockName() + "_" + block.getGenerationStamp() + ".meta";
+                byte[] sound = Files.readAllBytes(copy(2, name));
+                Files.write(copy(0, name), Arrays.copyOf(sound, sound.length - 1));
+                Files.write(copy(1, name), new byte[0]);
+                for (int i = 2; i >= 0; i--) {
+                    datanodes.get(i).triggerBlockReport(new BlockReportOptions.Factory().build());
+                }
+                await("a report of both", PATIENCE, () -> goodCopies(client) <= 1);
+                assertEquals(1, goodCopies(client), "the sound copy still counts");
+                client.rename("/file", "/" + block.getBlockName(), Rename.NONE);
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "damage-report-reaches-no-namenode", failsWith = "the damaged copy does not count")
+    void damageThatAReaderFindsWhileNoNameNodeRunsIsRemembered() throws Exception {
+        stop();
+        scansCopies = false;
+        address = "127.0.0.1:" + ReservedPorts.take();
+        start();
+        Configuration impatient = settings();
+        impatient.setInt("ipc.client.connect.max.retries", 0);
+        try (DFSClient client = new DFSClient(namenode.getNameNodeAddress(), impatient)) {
+            String name = writeThreeCopies(client).getBlockName();
+            Path damaged;
+            try (DFSInputStream file = client.open("/file")) {
+                DatanodeInfo preferred =
+                        new HdfsDataInputStream(file).getAllBlocks().get(0).getLocations()[0];
+                List<String> holders =
+                        datanodes.stream().map(DataNode::getDatanodeUuid).toList();
+                damaged = Files.write(copy(holders.indexOf(preferred.getDatanodeUuid()), name), new byte[bytes.length]);
+                stopNameNode();
+                assertArrayEquals(bytes, file.readNBytes(bytes.length));
+                assertNotEquals(preferred, file.getCurrentDatanode(), "the reader has met the damage");
+            }
+            stop();
+
+            start();
+            await("three copies beyond doubt", PATIENCE, () -> doubtedCopies() == 0 && goodCopies(client) == 3);
+            assertArrayEquals(bytes, Files.readAllBytes(damaged), "the damaged copy does not count");
+        }
+    }
+
+    @Test
     void aCopyThatCannotBeReadCountsUntilManyTriesHaveFailedAndAnotherIsIntact() throws Exception {
         stop();
         runsPlugin = false;
@@ -307,7 +371,7 @@ class DamagedReplicaRemoverTest {
 
     private Configuration settings() {
         var settings = new HdfsConfiguration();
-        settings.set("fs.defaultFS", "hdfs://" + ANY_PORT);
+        settings.set("fs.defaultFS", "hdfs://" + address);
         settings.set("dfs.namenode.name.dir", folder.resolve("namenode").toUri().toString());
         if (runsPlugin) {
             settings.set("dfs.namenode.plugins", DamagedReplicaRemover.class.getName());
@@ -383,6 +447,10 @@ class DamagedReplicaRemoverTest {
     void stop() {
         datanodes.forEach(DataNode::shutdown);
         datanodes.clear();
+        stopNameNode();
+    }
+
+    private void stopNameNode() {
         if (namenode != null) {
             namenode.stop();
             namenode.join();
