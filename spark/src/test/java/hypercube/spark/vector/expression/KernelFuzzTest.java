@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.types.DecimalType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,7 +56,8 @@ class KernelFuzzTest {
             boolean keepsDigits = asMended.callsWithoutKernel().nonEmpty()
                     && asMended.callsWithoutKernel()
                             .forall(call -> call.exists(part ->
-                                    KEEPING_DIGITS.contains(part.getClass().getSimpleName())));
+                                    KEEPING_DIGITS.contains(part.getClass().getSimpleName())))
+                    && round.hasWideDecimal(sql);
             var compiler = keepsDigits && template.hasKernel() ? new KernelCompiler(() -> {}) : asMended;
             long values = compiler == asMended
                     ? mendedValues
@@ -136,6 +138,14 @@ class KernelFuzzTest {
             calls = new FuzzedCalls(random, table);
             sources = ExpressionCheck.Sources.of(table);
             planner = new PlannedExpressions(table.schema, seed % 3 != 2, zone);
+        }
+
+        /** Two decimals of at most half the greatest precision always have a common type that rounds neither. */
+        boolean hasWideDecimal(String sql) {
+            return planner.plan(sql, calls.constants)
+                    .bound()
+                    .exists(part -> part.dataType() instanceof DecimalType decimal
+                            && decimal.precision() > DecimalType.MAX_PRECISION() / 2);
         }
 
         /** Returns how many values the kernels gave. */
