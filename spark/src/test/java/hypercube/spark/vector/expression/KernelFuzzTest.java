@@ -8,9 +8,11 @@ import hypercube.core.vector.VectorExpression;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.types.DecimalType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,10 +144,10 @@ class KernelFuzzTest {
 
         /** Two decimals of at most half the greatest precision always have a common type that rounds neither. */
         boolean hasWideDecimal(String sql) {
-            return planner.plan(sql, calls.constants)
-                    .bound()
-                    .exists(part -> part.dataType() instanceof DecimalType decimal
-                            && decimal.precision() > DecimalType.MAX_PRECISION() / 2);
+            Predicate<Expression> isWide = part -> part.dataType() instanceof DecimalType decimal
+                    && decimal.precision() > DecimalType.MAX_PRECISION() / 2;
+            return calls.constants.values().stream().anyMatch(isWide)
+                    || planner.plan(sql, calls.constants).bound().exists(isWide::test);
         }
 
         /** Returns how many values the kernels gave. */
