@@ -186,6 +186,11 @@ final class ChangeProcedures {
             ProcedureCall call, String text, Identifier target, boolean needsRoom, Consumer<TableDraft> edit) {
         VersionCatalog catalog = VersionCatalog.of(call.session());
         TableName name = nameToChange(call, target);
+        refuseIfPinned(call);
+        return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), edit)));
+    }
+
+    private static void refuseIfPinned(ProcedureCall call) {
         VersionCatalog.numberIn(call.session().conf().get(VersionCatalog.VERSION, ""))
                 .ifPresent(pinned -> {
                     throw new CodedException(
@@ -193,10 +198,10 @@ final class ChangeProcedures {
                             "The session reads version %d, and only the latest can be changed. CALL unpin() first, and read older rows with VERSION AS OF."
                                     .formatted(pinned));
                 });
-        return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), edit)));
     }
 
     private static ProcedureResult rollBack(ProcedureCall call) {
+        refuseIfPinned(call);
         long version = call.need("version", Long.class);
         Optional<TableName> table =
                 call.find("name", String.class).map(name -> TableName.parse(name.toLowerCase(Locale.ROOT)));

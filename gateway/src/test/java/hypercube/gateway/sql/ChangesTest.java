@@ -306,6 +306,7 @@ class ChangesTest {
         assertRefused(ErrorCode.UNKNOWN_VERSION, "no version", "FROM t VERSION AS OF 9999");
         rows("SET spark.hypercube.version = " + first);
         assertRefused(ErrorCode.BAD_OPTION, "only the latest", "DELETE FROM t");
+        assertRefused(ErrorCode.BAD_OPTION, "only the latest", "CALL rollback(%d)".formatted(first));
         assertEquals(first + 3, version("CALL pin(hours => 1)"));
         rows("CALL unpin()");
     }
