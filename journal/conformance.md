@@ -61,3 +61,16 @@ Each of the 13,794 queries that had no block got the same plan with the extensio
 
 Both tests now install the fixes, as a gateway does. Five statements in the 65 files then depart from their golden results, and in each the golden result is wrong by SQL's rules:
 one IN that should be NULL, two correlated LIMITs that lost their sort, and two INs over an empty list under a legacy setting. `exceptions.txt` has the right rows.
+
+## The files that CI leaves out, at `174657d2`
+
+All 267 pass without the extension, and 258 with it and the [fixes for Spark](../docs/spark-fixes.md). They have 18,617 statements. These depart from their golden results:
+
+| File | Departure |
+|---|---|
+| `inline-table.sql`, `udf/udf-inline-table.sql`, `postgreSQL/window_part4.sql` | A bad `VALUES` list gives the same error as an `AnalysisException`, and not a `ParseException`, since the parser no longer computes it |
+| `postgreSQL/groupingsets.sql` | An empty grouping set over no rows gives its total |
+| `postgreSQL/float8.sql` | `ceil` and `floor` fail beyond a BIGINT. `asinh(1)` differs in its last digit |
+| `window.sql`, `udf/udf-window.sql` | `corr` of a constant is NULL, and does not divide by zero |
+| `udaf/udaf-group-by.sql` | A pandas total over no rows fails, where Spark gives no row |
+| `mode.sql` | One statement has a `ROWS` frame without an order, so its frames may hold other rows |
