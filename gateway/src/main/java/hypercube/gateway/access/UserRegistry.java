@@ -68,9 +68,7 @@ public final class UserRegistry {
             return ADMIN;
         }
         Copy known = copy;
-        if (System.nanoTime() - known.readNanos() >= TRUSTED.toNanos()) {
-            throw new CodedException(ErrorCode.STORAGE_UNAVAILABLE, "The list of users cannot be read. Try later.");
-        }
+        requireTrusted(known);
         StoredUser entry = known.byName().get(token.substring(0, Math.max(0, token.lastIndexOf('.'))));
         if (entry == null || !entry.tokenHash().equals(hash)) {
             throw new CodedException(ErrorCode.BAD_CREDENTIALS, "The token is unknown or has been revoked.");
@@ -81,6 +79,24 @@ public final class UserRegistry {
     /** The text without the token of {@code admin}, or anything that looks like another user's. */
     public String withoutTokens(String text) {
         return SECRET.matcher(text.replace(adminToken, HIDDEN)).replaceAll(HIDDEN);
+    }
+
+    /** Checks the submitter of stored work. Nobody is called unknown on the word of a copy that is not trusted. */
+    public void requireSubmitter(String name, RequestToken token) {
+        boolean isAdmin = name.equals(ADMIN.name());
+        if (!isAdmin) {
+            requireTrusted(copy);
+        }
+        if (!(isAdmin ? token.hash().equals(adminHash) : stillHas(name, token))) {
+            throw new CodedException(
+                    ErrorCode.BAD_CREDENTIALS, "The token of %s has been revoked or replaced.".formatted(name));
+        }
+    }
+
+    private static void requireTrusted(Copy known) {
+        if (System.nanoTime() - known.readNanos() >= TRUSTED.toNanos()) {
+            throw new CodedException(ErrorCode.STORAGE_UNAVAILABLE, "The list of users cannot be read. Try later.");
+        }
     }
 
     public Optional<User> named(String name) {

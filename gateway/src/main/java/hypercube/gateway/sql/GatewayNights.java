@@ -24,9 +24,10 @@ public final class GatewayNights {
     public static void serve(ServerContext server, SparkSession session) {
         REGISTRY.keepIn(ServerContext.folder(server.conf(), "nights"));
         Leadership leadership = server.leadership();
-        leadership.whenActive(epoch -> REGISTRY.takeOverWhile(
-                leadership::isActive,
-                night -> new SessionBatchEngine(server, NightSessions.anew(session, night), night)));
+        leadership.whenActive(epoch -> REGISTRY.takeOverWhile(leadership::isActive, night -> {
+            server.users().ifPresent(users -> users.requireSubmitter(night.user(), night.token()));
+            return new SessionBatchEngine(server, NightSessions.anew(session, night), night);
+        }));
     }
 
     public static Map<String, Long> gauges() {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.client.SessionFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +44,27 @@ class UserRegistryTest {
         here = new UserRegistry(users, "secret");
         there = new UserRegistry(users, "secret");
         token = here.add(ann(4, 100));
+    }
+
+    /** A gateway that starts takes nights over at once, and gives up one whose user is unknown. */
+    @Test
+    void nobodyIsUnknownBeforeTheUsersAreRead() throws IOException {
+        assertEquals(ErrorCode.STORAGE_UNAVAILABLE, refusalOf("ann", token));
+        there.refresh();
+        there.requireSubmitter("ann", RequestToken.of(token));
+        assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("ann", "old"));
+        assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("bob", token));
+    }
+
+    @Test
+    void storedWorkOfAdminNeedsThePresentToken() {
+        there.requireSubmitter("admin", RequestToken.of("secret"));
+        assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("admin", "old"));
+    }
+
+    private ErrorCode refusalOf(String user, String storedToken) {
+        return assertThrows(CodedException.class, () -> there.requireSubmitter(user, RequestToken.of(storedToken)))
+                .code();
     }
 
     @Test
