@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.spark.fixes.ImplicitCast;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,8 +45,21 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     /** The extension's DerivedValues reads this, since how a decimal is compared depends on how it was computed. */
     private static final TreeNodeTag<LogicalPlan> STORED_FROM = new TreeNodeTag<>("hypercube.storedFrom");
 
+    /** A written cast may round where an implicit one may not, but Spark's canonical form is the same for both. */
+    private record Meaning(LogicalPlan canonical, List<Boolean> areCastsImplicit) {
+        static Meaning of(LogicalPlan plan) {
+            return new Meaning(
+                    plan.canonicalized(),
+                    stepsOf(plan).stream()
+                            .flatMap(step -> CorrelatedChoices.partsOf(step.expressions()))
+                            .filter(Cast.class::isInstance)
+                            .map(cast -> ImplicitCast.unapply((Cast) cast).isDefined())
+                            .toList());
+        }
+    }
+
     private final List<LogicalPlan> subqueries;
-    private final Map<LogicalPlan, LogicalRDD> stored = new HashMap<>();
+    private final Map<Meaning, LogicalRDD> stored = new HashMap<>();
 
     private StoredSubqueries(LogicalPlan statement) {
         this.subqueries = CollectionConverters.asJava(statement.subqueriesAll()).stream()
@@ -79,21 +93,26 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
         if (!(plan instanceof SubqueryAlias || subqueries.contains(plan))) {
             return false;
         }
-        List<LogicalPlan> steps = new ArrayList<>();
-        plan.foreachWithSubqueries(step -> {
-            steps.add(step);
-            return BoxedUnit.UNIT;
-        });
+        List<LogicalPlan> steps = stepsOf(plan);
         return steps.stream().anyMatch(StoredSubqueries::mayChoose) && standsAlone(plan, steps);
     }
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
         LogicalRDD rows = stored.computeIfAbsent(
-                plan.canonicalized(), first -> ReplicatedCheckpoint.of(Dataset.ofRows(SparkSession.active(), plan)));
+                Meaning.of(plan), first -> ReplicatedCheckpoint.of(Dataset.ofRows(SparkSession.active(), plan)));
         LogicalPlan standIn = StandIn.of(plan, rows.newInstance());
         standIn.setTagValue(STORED_FROM, plan);
         return standIn;
+    }
+
+    private static List<LogicalPlan> stepsOf(LogicalPlan plan) {
+        List<LogicalPlan> steps = new ArrayList<>();
+        plan.foreachWithSubqueries(step -> {
+            steps.add(step);
+            return BoxedUnit.UNIT;
+        });
+        return steps;
     }
 
     private static boolean mayChoose(LogicalPlan step) {
