@@ -10,8 +10,13 @@ import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, CodeGe
 import org.apache.spark.sql.catalyst.util.{ArrayData, MapData}
 import org.apache.spark.sql.types._
 
-/** Has its child's value, and fails if a cast to the `common` type would round a number in that. */
-private final case class Unrounded(child: Expression, common: DataType) extends UnaryExpression {
+/**
+ * Has its child's value, and fails if a cast to the `common` type would round a number in that.
+ *
+ * @param checksOnlyLarge lets a number pass if a DOUBLE holds all its whole digits
+ */
+private final case class Unrounded(child: Expression, common: DataType, checksOnlyLarge: Boolean = false)
+    extends UnaryExpression {
   def compute(value: Any): Any = {
     check(value, dataType, common)
     value
@@ -29,6 +34,9 @@ private final case class Unrounded(child: Expression, common: DataType) extends 
 
   override protected def withNewChildInternal(other: Expression): Expression = copy(child = other)
 
+  private def isChecked(number: BigDecimal): Boolean =
+    !checksOnlyLarge || number.precision - number.scale > Unrounded.DigitsOfADouble.getPrecision
+
   private def check(value: Any, from: DataType, to: DataType): Unit = (value, from, to) match {
     case (null, _, _) =>
     case (array: ArrayData, ArrayType(own, _), ArrayType(other, _)) =>
@@ -39,7 +47,7 @@ private final case class Unrounded(child: Expression, common: DataType) extends 
     case (row: InternalRow, StructType(own), StructType(other)) =>
       own.indices.foreach(at => check(row.get(at, own(at).dataType), own(at).dataType, other(at).dataType))
     case _ if Unrounded.mayRound(from, to) =>
-      NumberKey.numberIn(value).filterNot(Unrounded.holds(to, _)).foreach { number =>
+      NumberKey.numberIn(value).filter(isChecked).filterNot(Unrounded.holds(to, _)).foreach { number =>
         throw new CodedException(
           ErrorCode.BAD_SQL,
           s"$number would be rounded to ${to.sql}, the common type of a ${from.sql} and the values that it is " +

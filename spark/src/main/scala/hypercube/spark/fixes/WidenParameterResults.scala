@@ -37,9 +37,9 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
     case Trial(step, original) if step.resolved =>
       val columns = loop.anchor.output.zipWithIndex.map { case (first, at) =>
         val grows = step.output.lift(at).exists(next => !commonType(Seq(first, next)).contains(first.dataType))
-        if (grows && isResult(first)) Alias(cast(first, DoubleType), first.name)() else first
+        if (grows && isResult(first)) asDouble(first) else first
       }
-      if (columns == loop.anchor.output) loop.copy(recursion = step)
+      if (columns == loop.anchor.output) loop.copy(recursion = withDoublesOf(loop.anchor, step))
       else {
         val again = original().resolveOperatorsUp {
           case previous: UnionLoopRef if previous.loopId == loop.id =>
@@ -49,6 +49,18 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
       }
     case step if step.resolved || step.isInstanceOf[Trial] || !loop.anchor.output.exists(isResult) => loop
     case step => loop.copy(recursion = Trial(step, () => step))
+  }
+
+  /** A quotient may lose places here, but an account number must not become its neighbour. */
+  private def asDouble(column: Attribute): NamedExpression =
+    Alias(cast(Unrounded(column, DoubleType, checksOnlyLarge = true), DoubleType), column.name)()
+
+  private def withDoublesOf(anchor: LogicalPlan, step: LogicalPlan): LogicalPlan = {
+    val isWidened = ImplicitCast.columnsOf(anchor).map(ImplicitCast.operandOf(_).isInstanceOf[Unrounded])
+    val columns = step.output.zipWithIndex.map { case (next, at) =>
+      if (isWidened.lift(at).contains(true) && next.dataType.isInstanceOf[DecimalType]) asDouble(next) else next
+    }
+    if (columns == step.output) step else Project(columns, step)
   }
 
   private def widened(stack: Stack, isResult: Expression => Boolean): Expression =
