@@ -142,6 +142,14 @@ class TextAndDecimalsTest {
             SELECT d FROM wide UNION ALL SELECT f FROM wide
             SELECT f + 0.001 FROM wide UNION ALL SELECT f * 2 FROM wide UNION ALL SELECT d::DECIMAL(38, 2) FROM wide
             SELECT coalesce(if(id = 1, 0.001, f * 2), d::DECIMAL(38, 2)) FROM wide
+            SELECT x::DECIMAL(9, 4) FROM (SELECT f + 0.001 AS x FROM wide UNION SELECT f * 2 FROM wide) UNION SELECT 1::DECIMAL(38, 2)
+            SELECT coalesce(round(if(id = 1, 0.0011, f * 2), 3), d::DECIMAL(38, 2)) FROM wide
+            SELECT coalesce(if(id = 1, 0.001, f * 2) + 1, d::DECIMAL(38, 2)) FROM wide
+            SELECT coalesce(if(id = 1, to_number('1.001', '9.999'), f * 2), d::DECIMAL(38, 2)) FROM wide
+            WITH RECURSIVE r(n, x) AS (SELECT 1, 1::DECIMAL(38) UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r
+            SELECT map_contains_key(map(array(d), 7), array(f)) FROM wide
+            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.4'))
+            SELECT * FROM (SELECT array(d) AS a, id FROM wide) PIVOT (max(id) FOR a IN (array(1.4)))
             SELECT d FROM wide INTERSECT SELECT f FROM wide
             SELECT d FROM wide EXCEPT SELECT f FROM wide
             SELECT coalesce(d, 1.4) FROM wide
@@ -175,6 +183,14 @@ class TextAndDecimalsTest {
             SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.97], [2.00]]
             SELECT map(d, 7)[1.4], map(d, 7)[f], map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
+            SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.0', NULL)); [[1,3]]
+            SELECT map(1, 7)[int(f)] FROM wide WHERE id = 1;               [[7]]
+            SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.39]]
+            SELECT map(d, 7)['1.0'], map(array(d), 7)[array(1.0)] FROM wide WHERE id = 1; [[7,7]]
+            SELECT coalesce(max_by(f * 0.99, f + 0.001), 1::DECIMAL(38, 2)) FROM wide; [[1.49]]
+            SELECT coalesce(percentile_approx(f * 0.99, 0.999), 1::DECIMAL(38, 2)) FROM wide; [[1.49]]
+            SELECT coalesce(nvl(f * 0.99, 0.5000)::DECIMAL(9, 4) + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.39]]
+            VALUES (map_contains_key(map(1.4, 1), 1::DECIMAL(38))), (map_contains_key(map(1.0, 1), 1::DECIMAL(38))); [[false], [true]]
             SELECT 1.4 * 0.99 UNION SELECT 1.5 UNION SELECT 2::DECIMAL(38, 2); [[1.39], [1.50], [2.00]]
             SELECT round(nvl(f, d)), coalesce(f, d)::DECIMAL(9) FROM wide WHERE id = 2; [[2,2]]
             SELECT map_contains_key(map(1.4, 1), d) FROM wide GROUP BY 1;  [[null], [false]]
@@ -213,8 +229,16 @@ class TextAndDecimalsTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             SELECT id, CAST(sum(f) AS DECIMAL(38)) FROM wide GROUP BY id HAVING sum(d) = sum(f); [[0,0]]
             SELECT map(d, 7)['1.4'] FROM wide WHERE id = 1;                                      [[null]]
+            SELECT DISTINCT count(*) OVER (ORDER BY d RANGE 0.6 PRECEDING) FROM wide;            [[1]]
+            SELECT map(array(d), 7)[array(f)] FROM wide WHERE id = 1;                            [[null]]
+            SELECT map_from_arrays(array(d), array(7))[if(rand() < 2, f, 0)] FROM wide WHERE id = 1; [[null]]
+            SELECT d = f, map(d, 7)[f] FROM wide WHERE id = 1 GROUP BY d, f, f::DECIMAL(38);     [[false,null]]
+            SELECT d FROM wide GROUP BY d, f, f::DECIMAL(38) HAVING d = f;                       [[0]]
+            SELECT d = f FROM wide WHERE id = 1 GROUP BY d, f, ROLLUP (f::DECIMAL(38));          [[false], [false]]
+            SELECT id, sum(f)::DECIMAL(38) FROM wide GROUP BY id HAVING sum(f) IN (SELECT d FROM wide); [[0,0]]
+            SELECT id, sum(f)::DECIMAL(38) FROM wide GROUP BY id HAVING sum(d) BETWEEN sum(f) AND sum(f); [[0,0]]
+            SELECT coalesce(f, d) = 1 FROM wide WHERE id = 1 GROUP BY d, f, coalesce(f::DECIMAL(38), d); [[false]]
             """)
-    @KnownIssue(name = "wide-decimal-still-rounded", failsWith = "rounded")
     void neitherDoesAnEqualCastOrAQuoteRoundAFraction(String sql, String expected) {
         assertEquals(expected, rows(sql), "rounded");
     }
@@ -225,9 +249,26 @@ class TextAndDecimalsTest {
             VALUES (map_contains_key(map(1.4, 1, 2, 2), 2::DECIMAL(38)))
             SELECT map(1, 5, 2, 6)[bigint(id)] FROM wide GROUP BY CAST(bigint(id) AS INT)
             """)
-    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "It failed")
     void keepingDigitsFailsNoGoodQuery(String sql) {
         assertDoesNotThrow(() -> rows(sql), "It failed");
+    }
+
+    @Test
+    @KnownIssue(name = "wide-decimal-still-rounded", failsWith = "It was rounded")
+    void aValueThatSharedAnArrayWithAProductIsNotRounded() {
+        String sql = "SELECT nvl(array(0.001, f * 2)[0] + 1, d::DECIMAL(38, 2)) FROM wide";
+        var refusal = assertThrows(Exception.class, () -> rows(sql), "It was rounded");
+        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            struct(f * 0.99 AS x, f + 0.001).x
+            transform(array(f + 0.001), x -> x * 0.99)[0]
+            """)
+    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "would be rounded to")
+    void aProductOutOfAStructOrALambdaIsRounded(String product) {
+        keepingDigitsFailsNoGoodQuery("SELECT nvl(%s, d::DECIMAL(38, 2)) FROM wide".formatted(product));
     }
 
     @Test
@@ -258,8 +299,11 @@ class TextAndDecimalsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             SELECT max(id) FROM wide WHERE id = '1.4'
+            SELECT max(id) FROM wide WHERE id BETWEEN '1.4' AND '1.6'
+            SELECT max(a.id) FROM wide a JOIN wide b ON a.id = string(b.f) AND b.id > 0
+            SELECT max(map(id, 7)['1.4']) FROM wide
+            SELECT max(id) FROM wide WHERE id = 1 AND NOT (id <> '1.4' AND id = '1.0' AND id = bigint('1.4'))
             """)
-    @KnownIssue(name = "fraction-takes-keys-type", failsWith = "matched")
     void aFractionMatchesNoWholeKey(String sql) {
         mended.conf().set("spark.sql.ansi.enabled", false);
         try {

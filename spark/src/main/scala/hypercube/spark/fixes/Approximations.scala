@@ -15,7 +15,7 @@ private final class Approximations(plan: LogicalPlan) {
 
   /** Whether the cast only gives a product, a quotient or an average the places of the amounts beside it. */
   def fitsToAmounts(cast: Expression): Boolean = scale(cast) > 0 && computed.contains(cast) &&
-    computed.othersIn(cast).forall(scale(_) <= scale(cast))
+    computed.placesOfOthersIn(cast).forall(_ <= scale(cast))
 
   /** Whether these values may all be rounded to their common type. */
   def excuse(values: Seq[Expression], common: DataType): Boolean = common match {

@@ -4,12 +4,16 @@ import scala.annotation.tailrec
 import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{ApproximatePercentile, MaxMinBy}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.types.{Decimal, DecimalType}
 
 /** Tells which values of a plan are computed from an expression of some kind, through any number of names and subqueries. */
 private final class DerivedValues(plan: LogicalPlan, isSource: Expression => Boolean) {
-  private lazy val nodes: Seq[LogicalPlan] = DerivedValues.nodesOf(plan).filter(_.resolved)
+  import DerivedValues._
+
+  private lazy val nodes: Seq[LogicalPlan] = nodesOf(plan).filter(_.resolved)
 
   private lazy val shared: Map[CommonExpressionId, Expression] =
     nodes.flatMap(_.expressions).flatMap(_.collect { case CommonExpressionDef(value, id) => id -> value }).toMap
@@ -26,23 +30,38 @@ private final class DerivedValues(plan: LogicalPlan, isSource: Expression => Boo
 
   def contains(value: Expression): Boolean = isDerived(value, columns)
 
-  /** The values of no such kind that a union or a choice has mixed into this one. */
-  def othersIn(value: Expression): Seq[Expression] = {
-    val seen = mutable.Set.empty[ExprId]
-    def within(part: Expression): Seq[Expression] = part match {
-      case _: Predicate => Nil
-      case column: Attribute if !seen.add(column.exprId) => Nil
-      case column: Attribute =>
-        Seq(column).filter(stored.contains) ++ definitions.filter(_._1 == column.exprId).map(_._2).flatMap(within)
-      case OuterReference(column) => within(column.toAttribute)
-      case subquery: ScalarSubquery => subquery.plan.output.flatMap(within)
-      case reference: CommonExpressionRef => shared.get(reference.id).toSeq.flatMap(within)
-      case WindowExpression(function, _) => within(function)
-      case ImplicitCast(cast) => within(cast.child)
-      case _: LeafExpression | _: BinaryArithmetic | _: RoundBase | _: Cast => Seq(part).filterNot(contains)
-      case _ => if (isSource(part)) Nil else part.children.flatMap(within)
+  /** The decimal places of the values of no such kind that a union or a choice has mixed into this one. */
+  def placesOfOthersIn(value: Expression): Set[Int] = {
+    val known = mutable.Map.empty[(ExprId, Boolean), Set[Int]]
+    def within(part: Expression, isOperand: Boolean): Set[Int] = {
+      def inAll(parts: Iterable[Expression]): Set[Int] = parts.flatMap(within(_, isOperand)).toSet
+      part match {
+        case _: Predicate => Set.empty
+        // What goes into a struct, an array or a lambda need not come out of it, so below arithmetic it does not count.
+        case _ if isOperand && (!isDecimal(part) || part.isInstanceOf[HigherOrderFunction]) => Set.empty
+        case column: Attribute =>
+          val key = (column.exprId, isOperand)
+          if (!known.contains(key)) {
+            // A union's column is among its own definitions.
+            known(key) = Set.empty
+            known(key) = inAll(definitions.filter(_._1 == column.exprId).map(_._2)) ++
+              Option.when(stored.contains(column))(placesOf(column))
+          }
+          known(key)
+        case OuterReference(column) => within(column.toAttribute, isOperand)
+        case subquery: ScalarSubquery => inAll(subquery.plan.output)
+        case reference: CommonExpressionRef => inAll(shared.get(reference.id))
+        case ImplicitCast(cast) => within(cast.child, isOperand)
+        case _ if isSource(part) => Set.empty
+        case _: LeafExpression | _: BinaryArithmetic | _: RoundBase | _: Cast if !contains(part) => Set(placesOf(part))
+        case _: BinaryArithmetic | _: RoundBase | _: Cast =>
+          val mixed = part.children.filter(contains).map(within(_, isOperand = true))
+          if (mixed.exists(_.isEmpty)) Set.empty else mixed.flatten.map(_.min(placesOf(part))).toSet
+        case _ if isDecimal(part) && !part.children.exists(isDecimal) && !contains(part) => Set(placesOf(part))
+        case _ => inAll(ingredientsOf(part))
+      }
     }
-    within(value)
+    within(value, isOperand = false)
   }
 
   private def rowsOf(node: LogicalPlan): Seq[Seq[Expression]] = node match {
@@ -64,8 +83,7 @@ private final class DerivedValues(plan: LogicalPlan, isSource: Expression => Boo
     case OuterReference(column) => known(column.exprId)
     case subquery: ScalarSubquery => subquery.plan.output.exists(isDerived(_, known))
     case reference: CommonExpressionRef => shared.get(reference.id).exists(isDerived(_, known))
-    case WindowExpression(function, _) => isDerived(function, known)
-    case _ => isSource(value) || value.children.exists(isDerived(_, known))
+    case _ => isSource(value) || ingredientsOf(value).exists(isDerived(_, known))
   }
 }
 
@@ -73,6 +91,26 @@ private object DerivedValues {
 
   /** The store puts this on the rows that stand in for a subquery of a DELETE, UPDATE or MERGE. */
   private val StoredFrom: TreeNodeTag[LogicalPlan] = TreeNodeTag("hypercube.storedFrom")
+
+  /** The arguments, without those that only say which value is taken. */
+  private def ingredientsOf(value: Expression): Seq[Expression] = value match {
+    case _: WindowExpression | _: MaxMinBy | _: ApproximatePercentile | _: GetMapValue | _: ElementAt =>
+      value.children.take(1)
+    case _ => value.children
+  }
+
+  private def isDecimal(value: Expression): Boolean = value.dataType.isInstanceOf[DecimalType]
+
+  /** A constant's trailing zeros do not count. */
+  private def placesOf(value: Expression): Int = MixedOperands.elementType(value.dataType) match {
+    case own: DecimalType =>
+      ExactComparisons.constant(value).fold(own.scale) {
+        case Literal(number: Decimal, _) => number.toJavaBigDecimal.stripTrailingZeros.scale
+        case Literal(null, _) => 0
+        case _ => own.scale
+      }
+    case _ => 0
+  }
 
   private def nodesOf(plan: LogicalPlan): Seq[LogicalPlan] = {
     val node = plan.getTagValue(StoredFrom).getOrElse(plan)

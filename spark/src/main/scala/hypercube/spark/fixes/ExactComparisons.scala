@@ -19,6 +19,8 @@ private final class ExactComparisons(approximations: Approximations, groupingKey
   import ExactComparisons._
 
   def mended(test: Expression): Expression = test match {
+    case _: BinaryComparison if test.children.exists(operand => cutsText(operand) && !isGroupingKey(operand)) =>
+      test.mapChildren(uncutKey)
     case _: LessThan | _: GreaterThanOrEqual => compared(test, FLOOR, CEILING)
     case _: GreaterThan | _: LessThanOrEqual => compared(test, CEILING, FLOOR)
     case list: In if list.value.dataType.isInstanceOf[StructType] => byFields(list)
@@ -193,6 +195,18 @@ private object ExactComparisons {
   /** Rounding a constant such as '1e-999999999' would take minutes. */
   private val GreatestScale: Int = 1000
 
+  /** Without ANSI mode, Spark casts a text to the type of the integer that it is compared with, and drops its fraction. */
+  def cutsText(operand: Expression): Boolean = PartialFunction.cond(operand) {
+    case ImplicitCast(cast @ Cast(text, ByteType | ShortType | IntegerType | LongType, _, _))
+        if text.dataType.isInstanceOf[StringType] =>
+      NullIfRounded.below(cast).exists(test => constant(text).forall(known => test.isRounded(known.value)))
+  }
+
+  /** A text that Spark reads as NULL stays NULL. */
+  private def uncutKey(operand: Expression): Expression =
+    if (!cutsText(operand)) NumberKey(operand)
+    else If(IsNull(operand), Literal(null, StringType), NumberKey(ImplicitCast.operandOf(operand)))
+
   private def isFractional(dataType: DataType): Boolean = dataType.isInstanceOf[DecimalType] || dataType == DoubleType
 
   private def mayBeNumber(value: Expression): Boolean = PartialFunction.cond(value.dataType) {
@@ -200,7 +214,7 @@ private object ExactComparisons {
   }
 
   /** A computed text or array is not evaluated, since it may be of any size. */
-  private def constant(value: Expression): Option[Literal] = Some(MixedOperands.evaluable(value))
+  def constant(value: Expression): Option[Literal] = Some(MixedOperands.evaluable(value))
     .filter(_.foldable)
     .filterNot(_.exists(part => part.children.nonEmpty && ValueSizes.varies(part.dataType)))
     .flatMap(plain => MixedOperands.constant(plain.transformUp(MendScalarFunctions.withRightValue)))

@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
 object ImplicitCast {
   private val Written: TreeNodeTag[Unit] = TreeNodeTag("hypercube.writtenCast")
   private val Wrapper: Int = Int.MinValue
+  private val CastFunctions: Seq[String] = Seq("decimal", "double", "tinyint", "smallint", "int", "bigint")
 
   def unapply(cast: Cast): Option[Cast] =
     Option
@@ -62,7 +63,7 @@ object ImplicitCast {
 
     private def isWritten(value: Expression): Boolean = PartialFunction.cond(value) {
       case cast: Cast => cast.timeZoneId.isEmpty
-      case call: UnresolvedFunction => Seq("decimal", "double").exists(call.nameParts.last.equalsIgnoreCase)
+      case call: UnresolvedFunction => CastFunctions.exists(call.nameParts.last.equalsIgnoreCase)
     }
   }
 }

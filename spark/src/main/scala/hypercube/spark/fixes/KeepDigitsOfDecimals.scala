@@ -10,7 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CAST
-import org.apache.spark.sql.types.{DoubleType, FloatType, MapType, NumericType}
+import org.apache.spark.sql.types.{MapType, NumericType}
 
 /**
  * Spark's common type for two decimals drops places where it would pass 38 digits, and that for a decimal and a text is DOUBLE.
@@ -24,10 +24,12 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
       val exact = plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CAST)) {
         case marked if marked.resolved =>
           val node = marked.mapExpressions(CoercedOperand.removedFrom)
-          val keys = Some(node).collect { case groups: Aggregate => groups.groupingExpressions }.getOrElse(Nil)
+          val keys =
+            Some(node).collect { case groups: Aggregate => indispensable(groups.groupingExpressions) }.getOrElse(Nil)
           withCheckedColumns(node, approximations).mapExpressions(mended(_, approximations, keys))
       }
-      ImplicitCast.settled(exact)(cast => Unrounded.canCheck(cast.child.dataType, cast.dataType))
+      ImplicitCast.settled(exact)(cast =>
+        Unrounded.canCheck(cast.child.dataType, cast.dataType) || NullIfRounded.below(cast).isDefined)
     }
 
   /** For a cell of a VALUES list, which Spark computes before this rule runs. */
@@ -48,14 +50,25 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
   def coercedOperands(parent: Expression): Seq[Expression] = parent match {
     case InSubquery(values, list) =>
       values.lazyZip(ImplicitCast.columnsOf(list.plan)).map(Seq(_, _)).filter(Unrounded.mayRoundAny).map(_.head)
-    case _: GetMapValue | _: ElementAt =>
-      parent.children.tail.collect { case ImplicitCast(cast) if keepsItsValue(cast).isDefined => cast }
+    case _: GetMapValue | _: ElementAt if parent.children.head.dataType.isInstanceOf[MapType] =>
+      parent.children.tail.collect { case ImplicitCast(cast) if NullIfRounded.below(cast).isDefined => cast }
     case test: MapContainsKey if roundsKeys(test) => test.children.collect { case ImplicitCast(cast) => cast }
+    case _: BinaryComparison if parent.children.exists(ExactComparisons.cutsText) =>
+      parent.children.filter(ExactComparisons.cutsText)
     case _ =>
       val isComparison = parent.isInstanceOf[BinaryComparison] || parent.isInstanceOf[In]
       (if (isComparison) Seq(parent.children) else merged(parent))
         .filter(Unrounded.mayRoundAny)
         .flatMap(_.collect { case ImplicitCast(cast) => cast })
+  }
+
+  /** The grouping keys that cannot be computed from the others. Only these must stay whole in an aggregate's results. */
+  private def indispensable(keys: Seq[Expression]): Seq[Expression] = {
+    def isComputable(value: Expression): Boolean = value match {
+      case _: LeafExpression | _: SubqueryExpression => value.foldable
+      case _ => value.children.forall(part => keys.exists(_.semanticEquals(part)) || isComputable(part))
+    }
+    keys.filterNot(isComputable)
   }
 
   private def mended(value: Expression, approximations: Approximations, keys: Seq[Expression]): Expression =
@@ -66,14 +79,9 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
         new ExactComparisons(approximations, keys).mended(test)
       case reader @ (_: With | _: IsNull | _: IsNotNull | _: Round | _: Cast) =>
         new ExactComparisons(approximations, keys).withoutNeedlessCheck(reader)
-      case test: MapContainsKey if roundsKeys(test) =>
-        val all = MapKeys(ImplicitCast.operandOf(test.left))
-        val one = NamedLambdaVariable("key", MixedOperands.elementType(all.dataType), nullable = false)
-        ArrayContains(
-          ArrayTransform(all, LambdaFunction(NumberKey(one), Seq(one))),
-          NumberKey(ImplicitCast.operandOf(test.right)))
+      case test: MapContainsKey if roundsKeys(test) => withExactKeys(test)
       case lookup @ (_: GetMapValue | _: ElementAt) if lookup.children.head.dataType.isInstanceOf[MapType] =>
-        lookup.withNewChildren(Seq(lookup.children.head, unroundedKey(lookup.children.last)))
+        lookup.withNewChildren(Seq(lookup.children.head, unroundedKey(lookup.children.last, keys)))
       case parent =>
         val checks = checksOf(merged(parent), approximations, parent.isInstanceOf[ArrayContains])
         if (checks.isEmpty) parent
@@ -87,23 +95,27 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
 
   private def roundsKeys(test: MapContainsKey): Boolean =
     PartialFunction.cond(test.children.map(ImplicitCast.operandOf(_).dataType)) {
-      case Seq(MapType(own: NumericType, _, _), sought: NumericType) =>
+      case Seq(MapType(own, _, _), sought) =>
         Unrounded.mayRound(Seq(own, sought), test.right.dataType)
     }
 
-  /** Spark casts a subscript to the type of the map's keys. If that changes its value, it is none of them. */
-  private def unroundedKey(key: Expression): Expression = key match {
-    case ImplicitCast(cast) if cast.deterministic =>
-      keepsItsValue(cast).fold(key)(If(_, cast, Literal(null, cast.dataType)))
-    case _ => key
-  }
+  /** Numbers within arrays and structs have no [[NumberKey]], so those are checked. */
+  private def withExactKeys(test: MapContainsKey): Expression =
+    if (test.right.dataType.isInstanceOf[NumericType])
+      ArrayContains(
+        NumberKeys(MapKeys(ImplicitCast.operandOf(test.left))),
+        NumberKey(ImplicitCast.operandOf(test.right)))
+    else
+      test.mapChildren {
+        case ImplicitCast(cast) => cast.mapChildren(Unrounded(_, cast.dataType))
+        case other => other
+      }
 
-  /** A test for a cast that may round a number to an exact type. */
-  def keepsItsValue(cast: Cast): Option[Expression] = (cast.child.dataType, cast.dataType) match {
-    case (_, FloatType | DoubleType) => None
-    case (from: NumericType, to: NumericType) if !Cast.canUpCast(from, to) =>
-      Some(EqualTo(NumberKey(cast.child), NumberKey(cast)))
-    case _ => None
+  /** Spark casts a subscript to the type of the map's keys. If that changes its value, it is none of them. */
+  private def unroundedKey(key: Expression, groupingKeys: Seq[Expression]): Expression = key match {
+    case ImplicitCast(cast) if !groupingKeys.exists(_.semanticEquals(cast)) =>
+      NullIfRounded.below(cast).fold(key)(exact => cast.withNewChildren(Seq(exact)))
+    case _ => key
   }
 
   /** The groups of arguments that have a common type. */
@@ -116,9 +128,9 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
   }
 
   private def withCheckedColumns(node: LogicalPlan, approximations: Approximations): LogicalPlan = node match {
-    case _: Union | _: SetOperation =>
+    case _: UnionBase | _: SetOperation =>
       val checks =
-        checksOf(node.children.map(ImplicitCast.columnsOf).transpose, approximations, !node.isInstanceOf[Union])
+        checksOf(node.children.map(ImplicitCast.columnsOf).transpose, approximations, !node.isInstanceOf[UnionBase])
       node.mapChildren(_.transformExpressionsDown(checks))
     case unpivot: Expand =>
       val rows = unpivot.projections.map(_.map {

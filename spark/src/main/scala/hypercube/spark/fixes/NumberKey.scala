@@ -19,11 +19,7 @@ private[spark] final case class NumberKey(child: Expression) extends UnaryExpres
   override def nullable: Boolean = child.nullable || child.dataType.isInstanceOf[StringType]
   override def nullIntolerant: Boolean = true
 
-  def compute(value: Any): UTF8String = UTF8String.fromString(value match {
-    case special: Double if special.isNaN => "F"
-    case special: Double if special.isInfinite => if (special < 0) "A" else "E"
-    case _ => NumberKey.numberIn(value).map(NumberKey.of).orNull
-  })
+  def compute(value: Any): UTF8String = NumberKey.ofValue(value)
 
   override def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = {
     val self = context.addReferenceObj("numberKey", this)
@@ -40,6 +36,12 @@ private[spark] object NumberKey {
 
   /** Makes every exponent that a `BigDecimal` can have a number of ten digits. */
   private val ExponentBias: Long = 5000000000L
+
+  private[fixes] def ofValue(value: Any): UTF8String = UTF8String.fromString(value match {
+    case special: Double if special.isNaN => "F"
+    case special: Double if special.isInfinite => if (special < 0) "A" else "E"
+    case _ => numberIn(value).map(of).orNull
+  })
 
   private[fixes] def numberIn(value: Any): Option[BigDecimal] = value match {
     case decimal: Decimal => Some(decimal.toJavaBigDecimal)

@@ -35,7 +35,8 @@ private object RefuseRoundedPivotValues extends Rule[LogicalPlan] with AliasHelp
   private def check(value: Expression, column: DataType): Unit = (value, column) match {
     case (row: CreateNamedStruct, StructType(fields)) => row.valExprs.lazyZip(fields.map(_.dataType)).foreach(check)
     case _ =>
-      if (value.foldable && KeepDigitsOfDecimals.keepsItsValue(Cast(value, column)).exists(_.eval() == false)) {
+      val cast = Cast(value, column, Some(conf.sessionLocalTimeZone))
+      if (value.foldable && NullIfRounded.below(cast).exists(_.isRounded(value.eval()))) {
         throw new CodedException(
           ErrorCode.BAD_SQL,
           s"The PIVOT's value ${value.sql} would be rounded to its column's type, ${column.sql}. Leave it out, or cast the column.")
