@@ -252,6 +252,37 @@ class TextParametersTest {
     }
 
     @Test
+    void subqueriesThatDifferInAWrittenCastAreStoredApart() {
+        session.sql("CREATE TABLE framed AS SELECT id FROM t");
+        String most = "(SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY id::DECIMAL(9) RANGE"
+                + " BETWEEN CURRENT ROW AND %s FOLLOWING) AS n FROM t))";
+        String both = " FROM framed WHERE id = " + most.formatted("0.6") + " OR id = "
+                + most.formatted("CAST(0.6 AS DECIMAL(9))");
+        assertEquals("2", column("SELECT count(*)" + both));
+        session.sql("DELETE" + both);
+        assertEquals("", column("FROM framed"));
+    }
+
+    @Test
+    void soAreUnionsThatDo() {
+        session.sql("CREATE TABLE united AS SELECT id::DECIMAL(38) AS d, id + 0.4 AS f FROM t");
+        String most = "(SELECT max(x) FROM (SELECT d AS x FROM united UNION ALL %s))";
+        String delete = "DELETE FROM united WHERE d = "
+                + most.formatted("SELECT f::DECIMAL(38) FROM (SELECT f FROM united)") + " AND d = "
+                + most.formatted("SELECT f FROM united");
+        var refusal = assertThrows(Exception.class, () -> session.sql(delete));
+        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+    }
+
+    @Test
+    void aChoiceIsRoundedToTheColumnThatItIsAssignedTo() {
+        session.sql("CREATE TABLE filled AS SELECT id, NULL::DECIMAL(38, 2) AS m, id + 0.126 AS r FROM t");
+        session.sql("UPDATE filled SET m = coalesce(m, r) WHERE id = 1");
+        session.sql("MERGE INTO filled USING t ON filled.id = t.id WHEN MATCHED THEN UPDATE SET m = nvl(m, -r)");
+        assertEquals("1.13 -2.13", column("SELECT m FROM filled ORDER BY id"));
+    }
+
+    @Test
     void aDeleteRoundsLikeAQueryBesideAStoredProduct() {
         session.sql("CREATE TABLE tiny AS SELECT id, CAST(id + 1e-18BD AS DECIMAL(38, 18)) AS y FROM t");
         String least = " FROM tiny WHERE y <= (SELECT min(y * 1) FROM tiny)";
@@ -279,6 +310,16 @@ class TextParametersTest {
                   r(n, x) AS (SELECT 1, x FROM s UNION ALL SELECT n + 1, %s FROM r WHERE n < 2)
                 SELECT x FROM r ORDER BY n""";
         assertEquals(expected, column(query.formatted(first, next)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            12345678901234567891 * :one;  x + 1
+            2.0 * :one;                   12345678901234567891
+            """)
+    void aRecursionMakesNoDoubleOfAnAccount(String first, String next) {
+        var refusal = assertThrows(Exception.class, () -> aRecursionMayStartFromItsResult(first, next, "no rows"));
+        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
     }
 
     @ParameterizedTest
