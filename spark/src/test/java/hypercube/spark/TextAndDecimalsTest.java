@@ -301,6 +301,7 @@ class TextAndDecimalsTest {
             SELECT max(id) FROM wide WHERE id = '1.4'
             SELECT max(id) FROM wide WHERE id BETWEEN '1.4' AND '1.6'
             SELECT max(a.id) FROM wide a JOIN wide b ON a.id = string(b.f) AND b.id > 0
+            SELECT max(id) FROM wide WHERE id = trim(' 1.4')
             SELECT max(map(id, 7)['1.4']) FROM wide
             SELECT max(id) FROM wide WHERE id = 1 AND NOT (id <> '1.4' AND id = '1.0' AND id = bigint('1.4'))
             """)
@@ -311,6 +312,20 @@ class TextAndDecimalsTest {
         } finally {
             mended.conf().unset("spark.sql.ansi.enabled");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"'1'", "trim(' 1')"})
+    void aWholeTextCanStillSkipFiles(String text) {
+        var session = LocalSpark.mendedSession(mended);
+        session.conf().set("spark.sql.ansi.enabled", false);
+        String plan = ""
+                + session.sql("SELECT * FROM range(4) WHERE id = " + text)
+                        .queryExecution()
+                        .optimizedPlan();
+        assertTrue(plan.matches("(?s)Filter \\(id#\\d+L = 1\\).*"), plan);
     }
 
     private static String rows(String sql) {

@@ -20,7 +20,7 @@ private final class ExactComparisons(approximations: Approximations, groupingKey
 
   def mended(test: Expression): Expression = test match {
     case _: BinaryComparison if test.children.exists(operand => cutsText(operand) && !isGroupingKey(operand)) =>
-      test.mapChildren(uncutKey)
+      withUncutText(test)
     case _: LessThan | _: GreaterThanOrEqual => compared(test, FLOOR, CEILING)
     case _: GreaterThan | _: LessThanOrEqual => compared(test, CEILING, FLOOR)
     case list: In if list.value.dataType.isInstanceOf[StructType] => byFields(list)
@@ -200,6 +200,18 @@ private object ExactComparisons {
     case ImplicitCast(cast @ Cast(text, ByteType | ShortType | IntegerType | LongType, _, _))
         if text.dataType.isInstanceOf[StringType] =>
       NullIfRounded.below(cast).exists(test => constant(text).forall(known => test.isRounded(known.value)))
+  }
+
+  /** Spark's own test can skip files, so it stays if the optimiser finds a constant text to be whole. */
+  private def withUncutText(test: Expression): Expression = {
+    val exact = test.mapChildren(uncutKey)
+    test.children
+      .collectFirst { case cast: Cast if cutsText(cast) && MixedOperands.evaluable(cast).foldable => cast }
+      .fold(exact) { cast =>
+        val own =
+          test.makeCopy(test.children.map(one => if (one eq cast) ImplicitCast.asWritten(cast) else one).toArray)
+        NullIfRounded.below(cast).fold(exact)(whole => If(IsNull(whole), exact, own))
+      }
   }
 
   /** A text that Spark reads as NULL stays NULL. */
