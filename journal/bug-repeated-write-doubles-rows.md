@@ -9,7 +9,7 @@
 **Fix.** `StagedWrites` sends each file the way that Spark has for partitions outside a table's folder: to a staging folder of the job, from which only the files in the tasks' reports are moved.
 
 **A second tester** found three more. A reader of `out/*` got a crashed write's staged files, so they now lie a hidden folder deeper. An append failed after publishing if another wrote `_SUCCESS` in that moment,
-so the mark is now renamed into place, and cannot fail the write. Two overwrites at once keep both results, as in Spark. That is open: a commit protocol is not told the mode, and it would take a lock on the folder.
+so the mark is now renamed into place, and cannot fail the write. Two overwrites at once kept both results, as in Spark, which had [a later fix](bug-two-writes-keep-both.md).
 
 **Test.** `RepeatedWritesTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** As it committed, each write deleted everything but its own staging folder, and so the other's.
 
-**Fix.** A commit deletes no staging folder. A write publishes only after it has deleted, so at most one of two can delete the other's files. Both may still succeed, which is the known issue `two-overwrites-keep-both`.
+**Fix.** A commit deletes no staging folder. A write publishes only after it has deleted, so at most one of two can delete the other's files. Both could still succeed, until [a later fix](bug-two-writes-keep-both.md).
 
 A slow overwrite that a quick one had stopped also deleted the quick one's confirmed result, and then failed. Its retried tasks had made its files anew. So a commit now first looks for the folder that only its job's start makes.
 

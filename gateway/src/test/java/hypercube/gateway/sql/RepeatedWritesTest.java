@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.concat_ws;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,10 +13,16 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.spark.SparkConf;
@@ -31,7 +38,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** A DataFrame's write to a path at which another write has crashed, is being cancelled, or begins. */
 @Tag("slow")
@@ -48,6 +59,7 @@ class RepeatedWritesTest {
         var conf = new SparkConf()
                 .setMaster("local[1]")
                 .set("spark.ui.enabled", "false")
+                .set("spark.hadoop.fs.gated.impl", GatedFiles.class.getName())
                 .set(GatewaySetting.STORE.key(), store.toString());
         spark = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
     }
@@ -100,13 +112,65 @@ class RepeatedWritesTest {
         assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
     }
 
-    @Test
-    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
-    void ofTwoWritesThatCreateAFolderAtOnceOnlyOneRemains(@TempDir File other) {
+    @ParameterizedTest
+    @ValueSource(strings = {"error", "ignore", "overwrite"})
+    void ofTwoWritesThatCreateAFolderAtOnceOnlyOneRemains(String mode, @TempDir File other) {
         var created = new File(out, "new");
         hundredRows(() -> {}).parquet(other.toString());
-        hundredRows(() -> FileUtils.copyDirectory(other, created)).mode("error").parquet(created.toString());
+        var write = hundredRows(() -> FileUtils.copyDirectory(other, created)).mode(mode);
+        assertGivesWay(() -> write.parquet(created.toString()));
+        assertEquals(Set.of(other.list()), Set.of(created.list()));
         assertEquals(100, spark.read().parquet(created.toString()).count(), "Both results are there");
+    }
+
+    @Test
+    void twoAppendsThatCreateAFolderAtOnceBothRemain() {
+        var created = new File(out, "new");
+        GatedFiles.beforePublishing.set(() -> hundredRows(() -> {}).parquet(created.toString()));
+        hundredRows(() -> {}).parquet("gated:" + created);
+        assertEquals(200, spark.read().parquet(created.toString()).count());
+    }
+
+    /** The two overwrites began in the same moment, so neither has stopped the other. */
+    @ParameterizedTest
+    @ValueSource(strings = {"overwrite", "append"})
+    void anOverwriteGivesWayToAWriteThatIsPublishing(String mode) throws IOException {
+        var job = Job.getInstance();
+        var folder = new Path(out.toURI());
+        String protocol = spark.sessionState().conf().fileCommitProtocolClass();
+        var other = FileCommitProtocol.instantiate(protocol, "other", folder.toString(), false);
+        other.deleteWithJob(folder.getFileSystem(job.getConfiguration()), new Path(folder.toString()), true);
+        GatedFiles.beforePublishing.set(() -> assertGivesWay(() -> other.commitJob(
+                job,
+                CollectionConverters.asScala(List.<FileCommitProtocol.TaskCommitMessage>of())
+                        .toSeq())));
+        hundredRows(() -> other.setupJob(job)).mode(mode).parquet("gated:" + out);
+        assertNull(GatedFiles.beforePublishing.get(), "The commits met");
+        assertEquals(100, spark.read().parquet(out.toString()).count());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overwrite", "append"})
+    void aWriteThatCrashedAsItPublishedHoldsUpNoLaterOne(String mode, @TempDir File crashed) {
+        GatedFiles.beforePublishing.set(() -> FileUtils.copyDirectory(out, crashed));
+        hundredRows(() -> {}).mode("overwrite").parquet("gated:" + out);
+        assertEquals(1, crashed.list().length);
+        hundredRows(() -> {}).mode(mode).parquet(crashed.toString());
+        assertEquals(100, spark.read().parquet(crashed.toString()).count());
+    }
+
+    @Test
+    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
+    void ofTwoOverwritesOfOnePartitionOnlyOneRemains() {
+        Supplier<DataFrameWriter<Row>> write = () -> spark.range(100)
+                .withColumn("part", col("id").mod(1))
+                .write()
+                .mode("overwrite")
+                .option("partitionOverwriteMode", "dynamic")
+                .partitionBy("part");
+        GatedFiles.beforePublishing.set(() -> write.get().parquet(out.toString()));
+        write.get().parquet("gated:" + out);
+        assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
     }
 
     @Test
@@ -145,6 +209,30 @@ class RepeatedWritesTest {
         assertEquals(
                 List.of("1 a b", "3", "4 c:%", "5 d"),
                 written.as(Encoders.STRING()).collectAsList());
+    }
+
+    private static void assertGivesWay(Executable write) {
+        var failure = assertThrows(IOException.class, write);
+        assertTrue(failure.getMessage().contains("has published nothing"), failure::toString);
+    }
+
+    /** Local files, with a step that runs once, just before a write publishes its first file. */
+    static final class GatedFiles extends RawLocalFileSystem {
+        static final AtomicReference<FailableRunnable<IOException>> beforePublishing = new AtomicReference<>();
+
+        @Override
+        public URI getUri() {
+            return URI.create("gated:///");
+        }
+
+        @Override
+        public boolean rename(Path from, Path to) throws IOException {
+            var step = beforePublishing.getAndSet(null);
+            if (step != null) {
+                step.run();
+            }
+            return super.rename(from, to);
+        }
     }
 
     private static DataFrameWriter<Row> hundredRows(FailableRunnable<Exception> afterFifty) {

@@ -10,17 +10,24 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMapReduceCommitProtocol}
+import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
  * Has a DataFrame's `write` publish exactly the files that its tasks have reported, from a folder of its own.
  *
  * Hadoop's committer publishes whatever lies in `_temporary/0`, which all writes to one path share. There it finds the
  * files of a write that has crashed, and misses its own if another write has tidied up.
+ *
+ * A write that creates or replaces a whole folder fails rather than publish beside another. Each write announces its commit
+ * before it looks for others, so of two at least one sees the other. No write waits, so a crashed one holds up none.
  */
 final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolean)
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
 
   private var replacesAll = false
+  private val wantsWholeFolder = !replacesPartitions && StagedWrites.createsOrOverwrites(path)
 
   private def ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
 
@@ -38,21 +45,20 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
   override def deleteWithJob(files: FileSystem, target: Path, recursive: Boolean): Boolean =
     if (target == files.makeQualified(new Path(path)) && files.getFileStatus(target).isDirectory) {
       replacesAll = true
-      deleteChildren(files, isStaging)
+      delete(files, children(files).filter(isStaging))
       true
     } else super.deleteWithJob(files, target, recursive)
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val files = ownFolder.getFileSystem(job.getConfiguration)
-    // Tasks that run again make the staged files anew, but only the job's start makes this folder.
-    if (!files.exists(new Path(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)))
-      throw new FileNotFoundException(s"$ownFolder has been deleted, perhaps by another write to $path.")
+    failIfStopped(files)
     lazy val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
     for (lost <- reported.find(file => !present(new Path(file).getName)))
       throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
-    // Two overwrites that deleted each other's staged files here would leave no result at all.
-    if (replacesAll) deleteChildren(files, !isStaging(_))
+    val announcement = new Path(ownFolder, StagedWrites.Committing)
+    if (!files.mkdirs(announcement)) throw new IOException(s"$announcement cannot be created.")
+    if (replacesAll || wantsWholeFolder) makeWay(files)
     super.commitJob(job, tasks)
     val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
     // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
@@ -62,16 +68,51 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   override def abortJob(job: JobContext): Unit = tidy(job)
 
-  private def isStaging(name: String): Boolean = name.startsWith(FileCommitProtocol.getStagingDir(path, "").getName)
+  /** Tasks that run again make the staged files anew, but only the job's start makes this folder. */
+  private def failIfStopped(files: FileSystem): Unit =
+    if (!files.exists(new Path(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)))
+      throw new FileNotFoundException(s"$ownFolder has been deleted, perhaps by another write to $path.")
+
+  /** Leaves the folder without a result, or else fails before it has deleted anything. */
+  private def makeWay(files: FileSystem): Unit = {
+    val (staged, published) = children(files).partition(isStaging)
+    val others = staged.filter(_.getName != ownFolder.getName)
+    // The second listing shows a write that has finished, and withdrawn its announcement, since the first.
+    val meetsAnother = others.exists(other => files.exists(new Path(other, StagedWrites.Committing))) ||
+      children(files).filterNot(isStaging).toSet != published.toSet
+    if (meetsAnother || !replacesAll && published.nonEmpty)
+      throw new IOException(
+        s"Another job has written to $path at the same time, so this one has published nothing. Run it again.")
+    failIfStopped(files)
+    // Two overwrites that deleted each other's staged files here would leave no result at all.
+    delete(files, published)
+  }
+
+  private def children(files: FileSystem): Seq[Path] = files.listStatus(new Path(path)).map(_.getPath).toSeq
+
+  private def isStaging(child: Path): Boolean =
+    child.getName.startsWith(FileCommitProtocol.getStagingDir(path, "").getName)
 
   /** The mark of success goes first, so that it never stands beside part of a result. */
-  private def deleteChildren(files: FileSystem, isChosen: String => Boolean): Unit =
-    for {
-      child <- files.listStatus(new Path(path)).map(_.getPath).sortBy(_.getName != SUCCEEDED_FILE_NAME)
-      if isChosen(child.getName)
-    } if (!files.delete(child, true) && files.exists(child)) throw new IOException(s"$child cannot be deleted.")
+  private def delete(files: FileSystem, chosen: Seq[Path]): Unit =
+    for (child <- chosen.sortBy(_.getName != SUCCEEDED_FILE_NAME))
+      if (!files.delete(child, true) && files.exists(child)) throw new IOException(s"$child cannot be deleted.")
 
   private def tidy(job: JobContext): Unit =
     Try(ownFolder.getFileSystem(job.getConfiguration).delete(ownFolder, true)).failed
       .foreach(logWarning(s"$ownFolder could not be deleted", _))
+}
+
+private object StagedWrites {
+  private val Committing = "_committing"
+
+  /** Spark tells a commit protocol neither the mode of its write nor its partitions, but this thread's statement has both. */
+  private def createsOrOverwrites(path: String): Boolean = SparkSession.getActiveSession
+    .flatMap(session => Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)))
+    .flatMap(id => Option(SQLExecution.getQueryExecution(id.toLong)))
+    .exists(_.logical match {
+      case write: InsertIntoHadoopFsRelationCommand =>
+        write.outputPath.toString == path && write.mode != SaveMode.Append && write.staticPartitions.isEmpty
+      case _ => false
+    })
 }
