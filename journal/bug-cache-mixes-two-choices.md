@@ -14,4 +14,4 @@ The first idea was to drop the cache as the stage starts. But a machine that has
 
 **Cost.** A query that was planned before such a double loss fails with `WORKERS_LOST`.
 
-**Not covered.** An RDD that a program caches itself, on a Spark of its own.
+An RDD that a program caches itself had [a later fix](bug-later-job-mixes-two-choices.md).

@@ -16,4 +16,4 @@ Failing the query at any changed checksum would have been simpler, but gives up 
 
 **Cost.** After such a double loss the stages above run again in full, which may end in `SLACK_EXHAUSTED`.
 
-**Not covered.** By reading, an action that takes its result in several jobs, as `toLocalIterator` does, would not notice such a change between two of them.
+An action that takes its result in several jobs, as `toLocalIterator` does, had [a later fix](bug-later-job-mixes-two-choices.md).

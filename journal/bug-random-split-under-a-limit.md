@@ -19,6 +19,6 @@ Sorting each list was dropped, since two lists of one group would no longer line
 A draw below a split costs one more shuffle and sort. A sample of a join that was sorted within partitions cannot be told from a split, and pays the same.
 The rows of PySpark's last `LIMIT` carry 8 more bytes unless they are collected.
 
-**Still open.** An RDD's `LIMIT` keeps its choice in a shuffle. If that is lost between two parts, it chooses again. Stock Spark does the same where its input has no fixed order: with the input of
+**Left for [a later fix](bug-random-split-after-a-loss.md).** An RDD's `LIMIT` keeps its choice in a shuffle. If that is lost between two parts, it chooses again. Stock Spark does the same where its input has no fixed order: with the input of
 `anRddsRandomSplitOutlastsTheLossOfWhatALimitHasKept`, but no join and no extension, 63 of 500 rows were in both parts after the loss, and none without it.
 That shuffle may run before anyone knows of a split, so a sort there would have every `limit(10).rdd` compute its whole join. Storing its input twice has not been tried.

@@ -20,7 +20,11 @@ final class AbortedJob {
         }
         String reason = line.substring(ABORTED.length());
         if (reason.startsWith("Task ")) {
-            return StringUtils.substringAfter(reason, "): ").startsWith("ExecutorLostFailure");
+            // What a task throws as it completes is not among the causes.
+            return Stream.of(
+                            "ExecutorLostFailure",
+                            "org.apache.spark.util.TaskCompletionListenerException: [WORKERS_LOST]")
+                    .anyMatch(StringUtils.substringAfter(reason, "): ")::startsWith);
         }
         return Stream.of(
                         "ResultStage ",

@@ -150,6 +150,9 @@ class CodedFailureTest {
     void anAbortedJobWithoutACauseHasLostItsWorkersOnlyIfSparkSaysSo() {
         var lost = abortedBy("ExecutorLostFailure (executor 1 exited caused by one of the running tasks)", null);
         assertEquals(ErrorCode.WORKERS_LOST, CodedFailure.of(lost).code());
+        var changed =
+                abortedBy("org.apache.spark.util.TaskCompletionListenerException: [WORKERS_LOST] Lost rows", null);
+        assertEquals(ErrorCode.WORKERS_LOST, CodedFailure.of(changed).code());
         var tooLarge =
                 new SparkException("Job aborted due to stage failure: Total size of serialized results is too big");
         assertEquals(ErrorCode.FAILED, CodedFailure.of(tooLarge).code());

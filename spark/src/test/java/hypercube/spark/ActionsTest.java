@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
 
@@ -318,10 +319,25 @@ class ActionsTest {
     }
 
     @Test
-    @KnownIssue(name = "random-split-overlaps", failsWith = "The splits repeat rows")
+    @KnownIssue(name = "random-split-fails-after-loss", failsWith = "[WORKERS_LOST] The rows of a randomSplit")
     void anRddsRandomSplitOutlastsTheLossOfWhatALimitHasKept() {
+        assertDoesNotThrow(() -> splitAcrossALoss(500));
+    }
+
+    @Test
+    void itsPartsNeverComeFromTwoChoices() {
+        var failure = assertThrows(Exception.class, () -> splitAcrossALoss(500));
+        assertTrue(failure.getMessage().contains("[WORKERS_LOST] The rows of a randomSplit"), failure::toString);
+    }
+
+    @Test
+    void itGoesOnIfTheLimitKeepsTheSameRows() {
+        splitAcrossALoss(1001);
+    }
+
+    private void splitAcrossALoss(int limit) {
         defineMixedJoin();
-        var kept = spark.sql("FROM mixed UNION ALL FROM range(2000, 2001) LIMIT 500")
+        var kept = spark.sql("FROM mixed UNION ALL FROM range(2000, 2001) LIMIT " + limit)
                 .javaRDD();
         var parts = kept.map(row -> row.getLong(0)).randomSplit(new double[] {1, 1}, 7);
         var first = parts[0].collect();

@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -296,6 +299,69 @@ class ArbitraryChoicesTest {
         } finally {
             cached.unpersist(true);
         }
+    }
+
+    @Test
+    void soIsAnRddThatAProgramCaches() throws Exception {
+        var cached = saltedRdd().cache();
+        try {
+            assertEachSaltedId(cached.collect());
+            assertEquals(3, loseFirstPartitions(cached.rdd()));
+            assertRefusesOtherRows(() -> assertEachSaltedId(cached.collect()));
+        } finally {
+            cached.unpersist(true);
+        }
+        assertEachSaltedId(cached.collect());
+    }
+
+    @Test
+    void anIteratorDoesNotGoOnWithAnotherChoice() throws Exception {
+        var rows = saltedRdd();
+        var iterator = rows.toLocalIterator();
+        var ids = new ArrayList<>(List.of(iterator.next()));
+        assertEquals(3, loseFirstPartitions(rows.rdd()));
+        assertRefusesOtherRows(() -> {
+            iterator.forEachRemaining(ids::add);
+            assertEachSaltedId(ids);
+        });
+    }
+
+    @Test
+    void butItGoesOnIfTheSameRowsComeAgain() throws Exception {
+        UDF1<Long, Long> same = id -> id;
+        spark.udf().register("same", udf(same, DataTypes.LongType).asNondeterministic());
+        var rows = idsOf(spark.sql("SELECT /*+ REPARTITION(3) */ same(id) FROM range(0, 2000, 1, 2)"));
+        var iterator = rows.toLocalIterator();
+        var ids = new ArrayList<>(List.of(iterator.next()));
+        assertEquals(1, loseFirstPartitions(rows.rdd()));
+        iterator.forEachRemaining(ids::add);
+        assertEachSaltedId(ids);
+    }
+
+    @Test
+    void theSecondPartOfARandomSplitDoesNotReadAnotherChoice() throws Exception {
+        try (var query = Hypercube.scope(spark)) {
+            var rows = saltedRdd();
+            var parts = rows.randomSplit(new double[] {1, 1}, 7);
+            parts[0].count();
+            assertEquals(3, loseFirstPartitions(rows.rdd()));
+            assertRefusesOtherRows(parts[1]::count);
+        }
+    }
+
+    private static void assertRefusesOtherRows(Executable action) {
+        var failure = assertThrows(Exception.class, action);
+        var words =
+                "): org.apache.spark.util.TaskCompletionListenerException: [WORKERS_LOST] Lost rows came out otherwise";
+        assertTrue(failure.getMessage().contains(words), failure::toString);
+    }
+
+    private static JavaRDD<Long> saltedRdd() {
+        return idsOf(saltedIds());
+    }
+
+    private static JavaRDD<Long> idsOf(Dataset<Row> rows) {
+        return rows.queryExecution().toRdd().toJavaRDD().map(row -> row.getLong(0));
     }
 
     private static Dataset<Row> saltedIds() {

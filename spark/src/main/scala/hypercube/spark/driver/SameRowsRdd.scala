@@ -46,7 +46,7 @@ private[spark] object SameRowsRdd {
     new SameRowsRdd(chunks, account, readings)
   }
 
-  private final class FirstReadings extends RequestHandler {
+  private[driver] final class FirstReadings extends RequestHandler {
     private val byPartition = TrieMap.empty[Int, DriverRequest.CompareReading]
 
     override def answer(request: DriverRequest): Any = request match {

@@ -27,7 +27,8 @@ private final case class GatherFirstRowsExec(limit: Int, child: SparkPlan) exten
       val position = Alias(MonotonicallyIncreasingID(), "position")()
       val first = if (limit >= 0) LocalLimitExec(limit, child) else child
       val gathered = ShuffleExchangeExec(SinglePartition, ProjectExec(output :+ position, first))
-      ProjectExec(output, SortIfSplitExec(Seq(SortOrder(position.toAttribute, Ascending)), gathered)).execute()
+      val byPosition = Seq(SortOrder(position.toAttribute, Ascending))
+      ProjectExec(output, SortIfSplitExec(byPosition, gathered, isGathered = true)).execute()
     }
 
   override protected def withNewChildInternal(other: SparkPlan): SparkPlan = copy(child = other)

@@ -2,7 +2,7 @@ package hypercube.spark.rules
 
 import scala.collection.mutable
 
-import hypercube.spark.driver.UnorderedRdd
+import hypercube.spark.driver.{DriverRuntime, SameChoiceRdd, UnorderedRdd}
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.SparkJob
@@ -16,7 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.{
   UnsafeProjection
 }
 import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
-import org.apache.spark.sql.hypercube.Lineage
+import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd}
 
 /**
  * An RDD's `randomSplit` draws by a row's position, anew for each part, and a block gives a partition's rows in another
@@ -27,7 +27,10 @@ private[spark] object RowsOfRandomSplit {
 
   private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
 
-  def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) job.properties.setProperty(IsSplit, "true")
+  def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) {
+    job.properties.setProperty(IsSplit, "true")
+    job.rdds.collect { case stored: StoredMapInputRdd => stored }.foreach(_.noteRandomSplit())
+  }
 
   /** A checkpoint forgets where its rows came from once a job has filled it. */
   def noteCheckpointsOf(job: SparkJob): Unit =
@@ -43,6 +46,10 @@ private[spark] object RowsOfRandomSplit {
     rows.mapPartitions { part =>
       if (columns.isEmpty || TaskContext.get().getLocalProperty(IsSplit) == null) part else sorted(part, columns, order)
     }
+
+  /** Fails a job that splits other rows than the first such job did. */
+  def sameIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute]): RDD[InternalRow] =
+    new SameChoiceRdd(rows, columns, IsSplit, DriverRuntime.of(rows.context))
 
   /** Keys by which only the same values tie, whatever their types. */
   def keysOf(columns: Seq[Attribute]): Seq[Expression] = comparable(columns) :+ RowBytes(columns)

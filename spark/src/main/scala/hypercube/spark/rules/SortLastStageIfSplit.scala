@@ -49,6 +49,8 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
     case groups: BaseAggregateExec if isHashed(groups) =>
       val ignoresOrder = groups.aggregateExpressions.map(GuardedMoments.functionOf).forall(Repeatability.ignoresOrder)
       SortIfSplitExec(keysOf(groups), if (ignoresOrder) groups else groups.mapChildren(inOneOrder))
+    case _ if shuffleOf(rows).exists(_.outputPartitioning == SinglePartition) =>
+      SortIfSplitExec(Nil, rows, isGathered = true)
     case _ if isShuffled(rows) || !lastStage(rows).exists(mustComeAfterTheSort) => SortIfSplitExec(Nil, rows)
     case _ => rows.mapChildren(inOneOrder)
   }
@@ -100,15 +102,23 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
   }
 }
 
-/** Gives its child's rows as they are, except to a job that splits them. That gets them by `order`, and then by all columns. */
-final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan) extends UnaryExecNode {
+/**
+ * Gives its child's rows as they are, except to a job that splits them. That gets them by `order`, and then by all columns.
+ *
+ * @param isGathered whether the child is a shuffle into one partition, which may hold the only copy of a LIMIT's choice
+ */
+final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGathered: Boolean = false)
+    extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
   override def outputPartitioning: Partitioning = child.outputPartitioning
 
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering
 
-  override protected def doExecute(): RDD[InternalRow] = RowsOfRandomSplit.sortedIfSplit(child.execute(), output, order)
+  override protected def doExecute(): RDD[InternalRow] = {
+    val rows = if (isGathered) RowsOfRandomSplit.sameIfSplit(child.execute(), output) else child.execute()
+    RowsOfRandomSplit.sortedIfSplit(rows, output, order)
+  }
 
   /** Spark must still find a broadcast above this when it wants the same one again. */
   override protected def doCanonicalize(): SparkPlan = child.canonicalized

@@ -2,7 +2,8 @@ package org.apache.spark.scheduler.hypercube
 
 import org.apache.spark.MapOutputTrackerMaster
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.ShuffleMapStage
+import org.apache.spark.scheduler.{ResultStage, ShuffleMapStage}
+import org.apache.spark.shuffle.checksum.RowBasedChecksum
 
 /** A map stage with checksums, whose tasks Spark's scheduler is about to launch. Only that scheduler's thread may use it. */
 final class StartingMapStage private (stage: ShuffleMapStage) {
@@ -24,11 +25,22 @@ final class StartingMapStage private (stage: ShuffleMapStage) {
     output <- Option(current).orElse(Option(lost))
   } yield output.checksumValue
 
-  /** The partitions that once had an output. */
-  def lostPartitions: Set[Int] = {
+  /** The checksums of the partitions that once had an output. */
+  def lostOutputs: Map[Int, Long] = {
     val lost = tracker.shuffleStatuses(stage.shuffleDep.shuffleId).mapStatusesDeleted
-    lost.indices.filter(lost(_) != null).toSet
+    lost.indices.filter(lost(_) != null).map(partition => partition -> lost(partition).checksumValue).toMap
   }
+
+  /** Whoever is serialized with the stage and holds these gets, in each task, the copy that the task's writer adds its rows to. */
+  def runningChecksums: Array[RowBasedChecksum] = stage.shuffleDep.rowBasedChecksums
+
+  /** Whether it runs for a job that takes only some later partitions of a result, as those of `toLocalIterator` and `take` do. */
+  def continuesAResult: Boolean =
+    stage.jobIds.flatMap(stage.rdd.context.dagScheduler.jobIdToActiveJob.get).map(_.finalStage).exists {
+      case result: ResultStage =>
+        result.partitions.length < result.rdd.getNumPartitions && result.partitions.exists(_ > 0)
+      case _ => false
+    }
 
   /** Spark then runs the stage's other tasks too, after those that it is launching. */
   def forgetOutputs(): Unit = tracker.unregisterAllMapAndMergeOutput(stage.shuffleDep.shuffleId)

@@ -8,6 +8,7 @@ import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.{InterruptibleIterator, Partition, SparkEnv, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.StartingMapStage
+import org.apache.spark.shuffle.checksum.RowBasedChecksum
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.columnar.CachedBatch
@@ -33,6 +34,11 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
   /** Partitions whose rows may be in a cached DataFrame. Spark would not drop that if they came out otherwise. */
   private var irreplaceable = Set.empty[Int]
 
+  /** The checksums that lost map outputs must have again, since a program holds some of their rows and will read the rest. */
+  private var requiredChecksums = Map.empty[Int, Long]
+  private var runningChecksums = Array.empty[RowBasedChecksum]
+  @transient @volatile private var isSplit = false
+
   /** Spark's scheduler serializes the RDD for each attempt at its stage, and has no other hook for that moment. */
   private def writeObject(out: ObjectOutputStream): Unit = {
     for (stage <- StartingMapStage.of(this)) {
@@ -43,16 +49,22 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
         stage.forgetOutputs()
       }
       inputChecksums = Some(latest)
-      val lost = stage.lostPartitions
-      irreplaceable = if (lost.nonEmpty && feedsACache) lost else Set.empty
+      val lost = stage.lostOutputs
+      val caches = if (lost.isEmpty) Nil else cachesAbove
+      irreplaceable =
+        if (caches.exists(_.elementClassTag == classTag[CachedBatch])) lost.keysIterator.toSet else Set.empty
+      requiredChecksums = if (caches.nonEmpty || isSplit || stage.continuesAResult) lost else Map.empty
+      runningChecksums = stage.runningChecksums
     }
     out.defaultWriteObject()
   }
 
-  private def feedsACache: Boolean = context.getPersistentRDDs.values.exists { cache =>
-    cache.elementClassTag == classTag[CachedBatch] && Lineage.of(cache).contains(this) &&
-    StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions
+  private def cachesAbove: Seq[RDD[_]] = context.getPersistentRDDs.values.toSeq.filter { cache =>
+    Lineage.of(cache).contains(this) && StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions
   }
+
+  /** The other parts of a `randomSplit` may be read at any later time, and need the same rows. */
+  def noteRandomSplit(): Unit = isSplit = true
 
   /** Whether both copies of some partition are gone. */
   def isLost: Boolean =
@@ -69,6 +81,7 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     if (blocks.getStatus(block).isEmpty) task.addTaskFailureListener { (_, failure) =>
       if (DamagedBytesException.caused(failure)) blocks.master.removeBlock(block)
     }
+    requiredChecksums.get(partition.index).foreach(requireChecksum(task, _))
     var isNew = false
     def computed() = {
       if (irreplaceable(partition.index)) {
@@ -89,6 +102,15 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     new InterruptibleIterator(task, stored).map { bytes =>
       row.pointTo(bytes, bytes.length)
       row
+    }
+  }
+
+  /** Only at the task's end has its writer seen all the rows. Spark registers no output of a task that fails there. */
+  private def requireChecksum(task: TaskContext, required: Long): Unit = task.addTaskCompletionListener[Unit] { _ =>
+    if (!task.isFailed() && RowBasedChecksum.getAggregatedChecksumValue(runningChecksums) != required) {
+      throw new CodedException(
+        ErrorCode.WORKERS_LOST,
+        "Lost rows came out otherwise than those that have been read or cached already. Make the query anew.")
     }
   }
 }
