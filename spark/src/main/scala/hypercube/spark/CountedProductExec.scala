@@ -4,7 +4,6 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 import org.apache.spark.sql.execution.joins.CartesianProductExec
 
 /**
@@ -26,22 +25,7 @@ private final class CountedProductExec(first: SparkPlan, second: SparkPlan, test
 
   override protected def doExecute(): RDD[InternalRow] = {
     val pairs = super.doExecute()
-    for (watch <- QueryStatsRegistry.current(session)) {
-      val rows = fetchedAgain(CountOtherRows.rows)
-      watch.aboutToRead(id, rows)
-      watch.exchanged(id, rows, fetchedAgain(CountOtherRows.remoteBytes(_, session)))
-    }
+    FurtherFetches.charge(this)
     pairs
-  }
-
-  /** An operator builds its RDD only once, so asking for it again runs nothing. */
-  private def fetchedAgain(size: ShuffleQueryStageExec => Long): Long = {
-    def fetched(plan: SparkPlan): Long = plan match {
-      case stage: ShuffleQueryStageExec => size(stage)
-      case CartesianProductExec(one, other, _) =>
-        fetched(one) * other.execute().getNumPartitions + fetched(other) * one.execute().getNumPartitions
-      case _ => plan.children.map(fetched).sum
-    }
-    (fetched(this) - children.map(fetched).sum).max(0)
   }
 }

@@ -9,6 +9,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.driver.{QueryListener, RowLimit}
 import hypercube.spark.estimate.QueryLedger
+import hypercube.spark.rules.ShuffleBeforeRereadingChoice.rereads
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -16,7 +17,7 @@ import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
-import org.apache.spark.sql.execution.joins.{BaseJoinExec, CartesianProductExec}
+import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastNestedLoopJoinExec, CartesianProductExec}
 import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, PlanInternals, SparkSchedulerState}
 
 /**
@@ -133,6 +134,8 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
     plan.transformUp {
       case product: CartesianProductExec if product.exists(_.isInstanceOf[ShuffleQueryStageExec]) =>
         new CountedProductExec(product.left, product.right, product.condition)
+      case loop: BroadcastNestedLoopJoinExec if rereads(loop) && loop.exists(_.isInstanceOf[ShuffleQueryStageExec]) =>
+        new CountedLoopExec(loop.left, loop.right, loop.buildSide, loop.joinType, loop.condition)
     }
   }
 }

@@ -162,6 +162,20 @@ class FirstEstimateTest {
                 () -> assertTrue(fetched <= run.rows(), "The bound is only " + run.rows()));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"range(3) b LEFT JOIN %s", "%s RIGHT JOIN range(3) b", "%s FULL JOIN range(3) b"})
+    void whenANestedLoopFetchesItsInputAgainForTheLoneRows(String join) {
+        spark.conf().set("spark.hypercube.workers", 1);
+        var side = "(SELECT max(n) AS n FROM (SELECT sum(cents) OVER () AS n FROM t)) a";
+        var sql = "SELECT /*+ BROADCAST(b) */ a.n, b.id FROM %s ON a.n < b.id".formatted(join.formatted(side));
+        var run = FirstEstimate.of(spark, sql, () -> {});
+
+        long fetched = 2 * 12_000 + 3;
+        assertAll(
+                () -> assertEquals(fetched, run.outcome().report().otherRows()),
+                () -> assertTrue(fetched <= run.rows(), "The bound is only " + run.rows()));
+    }
+
     @Test
     void whenAJoinComparesTheSumsOfGroups() {
         assertKeptInABatch(PAIRS + """

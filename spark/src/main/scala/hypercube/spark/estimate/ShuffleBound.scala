@@ -32,7 +32,7 @@ import org.apache.spark.sql.catalyst.expressions.{
 }
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
-import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftSingle}
+import org.apache.spark.sql.catalyst.plans.{FullOuter, InnerLike, LeftOuter, LeftSingle, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
@@ -125,7 +125,8 @@ private[spark] final class ShuffleBound(
       case join: Join =>
         val inputs = join.children.map(moved(_, place))
         val placed = if (place.isInARecursion) None else ofPlacedJoin(join, place)
-        inputs.flatten :+ placed.getOrElse(ofSparksJoin(join, place) + ofProduct(join, inputs.map(sum), place))
+        def fetchedAgain = ofProduct(join, inputs.map(sum), place) + ofNestedLoop(join, inputs.map(sum))
+        inputs.flatten :+ placed.getOrElse(ofSparksJoin(join, place) + fetchedAgain)
       case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
       case Materialized(_, shared) if isFirstReader(shared) =>
         ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
@@ -333,12 +334,23 @@ private[spark] final class ShuffleBound(
         (below + fetchedBelow(side, place)).max(choice) * (tasks(other) - 1).max(0)
       }).unlikely
 
+  /** A nested loop that broadcasts an outer input fetches the other input's last shuffles a second time. */
+  private def ofNestedLoop(join: Join, inputs: Seq[RowEstimate]): RowEstimate = (join.joinType match {
+    case _ if canBeMerged(join) => Zero
+    case LeftOuter => inputs.last
+    case RightOuter => inputs.head
+    case FullOuter => inputs.reduce(_ max _)
+    case _ => Zero
+  }).unlikely
+
+  private def canBeMerged(join: Join): Boolean =
+    ExtractEquiJoinKeys.unapply(join).exists(keys => RowOrdering.isOrderable(keys._2))
+
   private def mayBeAProduct(join: Join, place: Place): Boolean = {
-    def canBeMerged = ExtractEquiJoinKeys.unapply(join).exists(keys => RowOrdering.isOrderable(keys._2))
     def staysSmall(side: LogicalPlan) =
       (hasAFixedSize(side, place) || side.maxRows.exists(_ <= 1)) && canBroadcastBySize(side, sql)
     join.joinType.isInstanceOf[InnerLike] && !hintToBroadcastLeft(join.hint) && !hintToBroadcastRight(join.hint) &&
-    (hintToShuffleReplicateNL(join.hint) || !canBeMerged && !join.children.exists(staysSmall))
+    (hintToShuffleReplicateNL(join.hint) || !canBeMerged(join) && !join.children.exists(staysSmall))
   }
 
   /** A shuffled row takes a word for its nulls and one for each column, at least. */

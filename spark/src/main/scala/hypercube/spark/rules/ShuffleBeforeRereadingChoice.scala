@@ -17,14 +17,8 @@ import org.apache.spark.sql.execution.{SparkPlan, TakeOrderedAndProjectExec}
  */
 private[spark] final class ShuffleBeforeRereadingChoice(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case join if rereads(join) && appliesTo(join) =>
+    case join if ShuffleBeforeRereadingChoice.rereads(join) && appliesTo(join) =>
       join.mapChildren(rows => if (choosesInItsStage(rows)) ShuffleBeforeRereadingJoin.dealtOut(rows) else rows)
-  }
-
-  private def rereads(join: SparkPlan): Boolean = PartialFunction.cond(join) {
-    case _: CartesianProductExec => true
-    case BroadcastNestedLoopJoinExec(_, _, BuildLeft, LeftOuter | FullOuter, _) => true
-    case BroadcastNestedLoopJoinExec(_, _, BuildRight, RightOuter | FullOuter, _) => true
   }
 
   private def choosesInItsStage(rows: SparkPlan): Boolean = rows match {
@@ -34,5 +28,13 @@ private[spark] final class ShuffleBeforeRereadingChoice(appliesTo: SparkPlan => 
     case _ =>
       ChecksumUnrepeatableShuffles.varies(rows) || SortBeforeRandomValues.goesByPosition(rows) ||
       rows.children.exists(choosesInItsStage)
+  }
+}
+
+private[spark] object ShuffleBeforeRereadingChoice {
+  def rereads(join: SparkPlan): Boolean = PartialFunction.cond(join) {
+    case _: CartesianProductExec => true
+    case BroadcastNestedLoopJoinExec(_, _, BuildLeft, LeftOuter | FullOuter, _) => true
+    case BroadcastNestedLoopJoinExec(_, _, BuildRight, RightOuter | FullOuter, _) => true
   }
 }
