@@ -13,6 +13,6 @@ A night whose folder has a log is let in, and each missing result still needs ro
 **Test.** `test_store_reserve.py` and `QuarantineTest`.
 
 **Cost.** One look-up for each refusal. A convicted statement is parsed again, so one that crashes the parser takes a fourth gateway. After a fourth crash it is refused unread, even if its key is saved.
-A `DELETE` rewrites files, so repeated ones can use up the reserve.
+A `DELETE` rewrites files, so repeated ones [could use up the reserve](bug-deletes-use-up-the-reserve.md).
 
-**Limits.** A quarantined backup is refused whatever its key.
+**Limits.** A quarantined backup [needed a fix of its own](bug-saved-backup-is-refused.md).

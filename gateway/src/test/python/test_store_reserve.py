@@ -174,10 +174,67 @@ def test_a_quarantined_change_still_reports_a_key_that_is_saved(cramped: Cramped
             admin.interruptAll()
             time.sleep(0.05)
     admin.range(1).createOrReplaceTempView("source")
-    (folder / "entries").mkdir(exist_ok=True)
-    entry = {"verdict": "CULPRIT", "gateway": "m1", "cause": "stalled", "ageSeconds": 0, "crashes": 3}
-    (folder / "entries" / marks.pop().name.split(".")[0]).write_text(json.dumps(entry))
+    convict(folder, marks.pop())
 
     assert admin.sql(change, {"key": "saved"}).first()[:2] == (version, True)
     with pytest.raises(PySparkException, match="QUERY_QUARANTINED"):
         admin.sql(change, {"key": "new"})
+
+
+def test_repeated_deletes_leave_most_of_the_reserve(cramped: CrampedGateway) -> None:
+    ann = cramped.ann
+    await_room(ann, True)
+    ann.sql("CREATE TABLE wide AS SELECT id, unhex(sha2(string(id), 512)) AS bytes FROM range(0, 16000, 1, 1)")
+    saved = "CALL change('DELETE FROM wide WHERE id < 0', key => 'deleted')"
+    ann.sql(saved)
+    ballast = cramped.store / "ballast"
+    ballast.write_bytes(bytes((SPARE_MIB + RESERVE_MIB // 10 + 1) << 20))
+    try:
+        await_room(ann, False)
+        with pytest.raises(PySparkException, match=REFUSAL):
+            for row in range(20):
+                ann.sql("DELETE FROM wide WHERE id = :row", {"row": row})
+        assert ann.table("wide").count() == 16000 - row
+        assert ann.sql(saved).first().repeated
+        cramped.admin.sql("DELETE FROM ann.wide WHERE id = 100")
+        ann.sql("TRUNCATE TABLE wide")
+        ann.sql("DROP TABLE wide")
+    finally:
+        ballast.unlink()
+
+
+def test_a_quarantined_backup_still_reports_a_key_that_is_saved(cramped: CrampedGateway) -> None:
+    admin, folder, out = cramped.admin, cramped.folder / "quarantine", cramped.folder / "backup"
+    backup = f"CALL backup('{out}', key => :key)"
+    admin.sql("CREATE OR REPLACE TABLE copied AS SELECT 1 AS id")
+    saved = admin.sql(backup, {"key": "saved"}).first()
+
+    # The statement's mark gives its fingerprint. A pipe in place of the saved key holds a repeat while that is read.
+    key = next(file for file in out.iterdir() if file.is_file() and file.read_bytes() == b"saved")
+    aside = key.rename(cramped.folder / "aside")
+    os.mkfifo(key)
+    earlier = set(folder.glob("running/*"))
+    with ThreadPoolExecutor() as pool:
+        held = pool.submit(admin.sql, backup, {"key": "new"})
+        while not (marks := set(folder.glob("running/*")) - earlier):
+            assert not held.done()
+            time.sleep(0.05)
+        while not held.done():
+            os.close(os.open(key, os.O_RDWR))
+            time.sleep(0.05)
+    aside.replace(key)
+    convict(folder, marks.pop())
+
+    assert admin.sql(backup, {"key": "saved"}).first() == saved
+    with pytest.raises(PySparkException, match="QUERY_QUARANTINED"):
+        admin.sql(backup, {"key": "new"})
+    shutil.rmtree(out)
+    with pytest.raises(PySparkException, match="QUERY_QUARANTINED"):
+        admin.sql(backup, {"key": "saved"})
+    assert not out.exists()
+
+
+def convict(folder: Path, mark: Path) -> None:
+    (folder / "entries").mkdir(exist_ok=True)
+    entry = {"verdict": "CULPRIT", "gateway": "m1", "cause": "stalled", "ageSeconds": 0, "crashes": 3}
+    (folder / "entries" / mark.name.split(".")[0]).write_text(json.dumps(entry))

@@ -80,7 +80,7 @@ public record Backup(Path folder, Configuration hadoop) {
     }
 
     /** What the folder holds, if an attempt at this request has completed it. It is then durable. */
-    Optional<Inventory> writtenFor(String requestId) {
+    public Optional<Inventory> writtenFor(String requestId, Optional<Long> version) {
         StoreDisk copy = disk(folder);
         try {
             if (!LocationParser.fileSystemOf(folder, hadoop).exists(copy.path(BackupDrafts.REQUEST))
@@ -88,7 +88,8 @@ public record Backup(Path folder, Configuration hadoop) {
                 return Optional.empty();
             }
             disk(folder.getParent()).sync(".");
-            return Optional.of(inventory(copy, new VersionHistory(copy), Optional.empty()));
+            return Optional.of(inventory(copy, new VersionHistory(copy), Optional.empty()))
+                    .filter(written -> version.orElse(written.latest()) == written.latest());
         } catch (IOException failure) {
             throw copy.unavailable(failure);
         }

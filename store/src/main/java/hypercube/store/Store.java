@@ -137,9 +137,7 @@ public final class Store {
                 return inventory;
             });
         } catch (CodedException failure) {
-            return backup.writtenFor(requestId)
-                    .filter(written -> version.orElse(written.latest()) == written.latest())
-                    .orElseThrow(() -> failure);
+            return backup.writtenFor(requestId, version).orElseThrow(() -> failure);
         }
     }
 

@@ -25,7 +25,7 @@ import org.sparkproject.connect.protobuf.Message;
  *
  * @param executes whether the request runs the query, and does not only plan it
  * @param isStatement whether it is a load, or a statement such as {@code SET}. Those must not wait for suspects.
- * @param takesKey whether it is a call whose key may show that its version is saved already
+ * @param takesKey whether it is a call whose key may show that its work is saved already
  */
 public record QueryFingerprint(String hash, boolean executes, boolean isStatement, boolean takesKey) {
     private static final int HASH_DIGITS = 32;
@@ -34,7 +34,7 @@ public record QueryFingerprint(String hash, boolean executes, boolean isStatemen
             "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain|explain_batch)|explain_analyze|show|run)\\s*+\\(");
 
     private static final Pattern STATEMENT = Pattern.compile("(?i)\\s*+(SET|RESET|USE|CREATE|ALTER|DROP|DECLARE"
-            + "|CALL\\s++(\\w++\\.)*+((?<keyed>load|change|rollback)|generate|backup|restore|copy_result))\\b");
+            + "|CALL\\s++(\\w++\\.)*+((?<keyed>load|change|rollback|backup)|generate|restore|copy_result))\\b");
 
     /** The other calls follow, cancel or manage work, and must never be refused. A night enters its queries one by one. */
     private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+CALL\\b");

@@ -200,6 +200,13 @@ public final class ServerContext {
         query.writingWhen(() -> true);
     }
 
+    /** Refuses an analyst's DELETE if more of the reserve is gone than such statements may use. */
+    public void requireRoomToDelete(User user) {
+        if (!user.mayDoAnything()) {
+            reserve.requireRoomToDelete();
+        }
+    }
+
     public SparkConf conf() {
         return conf;
     }

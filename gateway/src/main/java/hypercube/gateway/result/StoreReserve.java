@@ -29,14 +29,28 @@ import org.apache.spark.SparkConf;
 public final class StoreReserve {
     private static final long LEAST_BYTES = 1L << 30;
     private static final int PARTS = 5;
+    private static final int PARTS_OF_THE_RESERVE = 10;
     private static final long LOOK_MILLIS = 250;
 
     /** A DataNode reports these bytes as free, but puts no block there. */
     private static final String UNUSED_BY_A_DATANODE =
             "dfs.datanode.round-robin-volume-choosing-policy.additional-available-space";
 
+    private record Shortage(long freeBytes, long reserveBytes) {
+        void refuse() {
+            throw new CodedException(
+                    ErrorCode.DISK_FULL,
+                    "The store has room for %,d MiB, and the last %,d MiB are kept for loads, so analysts cannot write now. Ask an operator to remove old results or to expire old versions."
+                            .formatted(freeBytes >> 20, reserveBytes >> 20));
+        }
+
+        boolean stopsDeletes() {
+            return reserveBytes - freeBytes > reserveBytes / PARTS_OF_THE_RESERVE;
+        }
+    }
+
     private final Optional<Long> chosenBytes;
-    private final Supplier<Optional<String>> shortage;
+    private final Supplier<Optional<Shortage>> shortage;
 
     public StoreReserve(SparkConf conf) {
         var setting = GatewaySetting.STORE_RESERVE;
@@ -49,9 +63,12 @@ public final class StoreReserve {
 
     /** Throws if nothing but the reserve is free. It may wait for the store. */
     public void requireRoom() {
-        shortage.get().ifPresent(reason -> {
-            throw new CodedException(ErrorCode.DISK_FULL, reason);
-        });
+        shortage.get().ifPresent(Shortage::refuse);
+    }
+
+    /** A DELETE writes files anew while earlier versions keep the old ones, so it may begin only in the reserve's first part. */
+    public void requireRoomToDelete() {
+        shortage.get().filter(Shortage::stopsDeletes).ifPresent(Shortage::refuse);
     }
 
     /** A write needs two machines, so the room on the emptiest counts only as far as the others match it. */
@@ -60,7 +77,7 @@ public final class StoreReserve {
         return copies == 1 ? free.getSum() : Math.min(free.getSum() / copies, free.getSum() - free.getMax());
     }
 
-    private Optional<String> shortageAt(Path store) throws IOException {
+    private Optional<Shortage> shortageAt(Path store) throws IOException {
         if (GatewayFiles.of(store) instanceof DistributedFileSystem hdfs) {
             return shortageIn(hdfs, hdfs.getDefaultReplication(store));
         }
@@ -71,7 +88,7 @@ public final class StoreReserve {
         return shortageOf(free, () -> free > folder.getTotalSpace() / PARTS ? 0 : FileUtil.getDU(folder));
     }
 
-    private Optional<String> shortageIn(DistributedFileSystem hdfs, int copies) throws IOException {
+    private Optional<Shortage> shortageIn(DistributedFileSystem hdfs, int copies) throws IOException {
         List<DatanodeInfo> machines;
         try {
             machines = Stream.of(hdfs.getDataNodeStats(DatanodeReportType.LIVE))
@@ -94,13 +111,9 @@ public final class StoreReserve {
                 () -> machines.stream().mapToLong(DatanodeInfo::getDfsUsed).sum() / made);
     }
 
-    private Optional<String> shortageOf(long freeBytes, LongSupplier storedBytes) {
+    private Optional<Shortage> shortageOf(long freeBytes, LongSupplier storedBytes) {
         long reserve =
                 chosenBytes.orElseGet(() -> Math.max(LEAST_BYTES, (freeBytes + storedBytes.getAsLong()) / PARTS));
-        return freeBytes >= reserve
-                ? Optional.empty()
-                : Optional.of(
-                        "The store has room for %,d MiB, and the last %,d MiB are kept for loads, so analysts cannot write now. Ask an operator to remove old results or to expire old versions."
-                                .formatted(freeBytes >> 20, reserve >> 20));
+        return freeBytes >= reserve ? Optional.empty() : Optional.of(new Shortage(freeBytes, reserve));
     }
 }

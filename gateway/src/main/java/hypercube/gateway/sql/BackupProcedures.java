@@ -6,6 +6,7 @@ import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
+import hypercube.core.error.CodedException;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.AuditLog;
 import hypercube.store.Backup;
@@ -18,6 +19,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
@@ -34,10 +36,7 @@ final class BackupProcedures {
                     "Copies the store, or one version, to a folder that the cluster can write. It may be repeated with its key.",
                     OPERATOR,
                     List.of(required("out", StringType), VERSION, optional("key", StringType)),
-                    call -> audited(
-                            call,
-                            "out",
-                            backup -> store(call).backUp(call.find("version", Long.class), backup, key(call)))),
+                    call -> audited(call, "out", backup -> backUp(call, backup))),
             new Procedure(
                     "restore",
                     "Fills an empty store from a backup, or from one of its versions.",
@@ -76,6 +75,17 @@ final class BackupProcedures {
                 copied.latest(),
                 copied.versions(),
                 copied.files().size());
+    }
+
+    /** The quarantine holds back a new copy, but not the answer that a key's copy is complete. */
+    private static Inventory backUp(ProcedureCall call, Backup backup) {
+        Optional<Long> version = call.find("version", Long.class);
+        try {
+            ChangeProcedures.refuseIfQuarantined(call);
+        } catch (CodedException refusal) {
+            return backup.writtenFor(key(call), version).orElseThrow(() -> refusal);
+        }
+        return store(call).backUp(version, backup, key(call));
     }
 
     private static ProcedureResult list(ProcedureCall call) {

@@ -132,7 +132,7 @@ final class ChangeProcedures {
         }
     }
 
-    private static void refuseIfQuarantined(ProcedureCall call) {
+    static void refuseIfQuarantined(ProcedureCall call) {
         if (ConnectExecution.ownsThisThread()) {
             var execution = ConnectExecution.ofThisThread(call.session().sparkContext());
             call.serverContext()
@@ -163,12 +163,12 @@ final class ChangeProcedures {
     }
 
     private static ProcedureResult change(ProcedureCall call, ChangeStatement statement) {
-        return change(
-                call,
-                statement.sql(),
-                statement.target(),
-                !statement.onlyRemoves(),
-                draft -> statement.applyTo(draft, call.session()));
+        return change(call, statement.sql(), statement.target(), !statement.onlyRemoves(), draft -> {
+            if (statement.isDelete()) {
+                call.serverContext().requireRoomToDelete(call.user());
+            }
+            statement.applyTo(draft, call.session());
+        });
     }
 
     private static ProcedureResult share(ProcedureCall call) throws ParseException {

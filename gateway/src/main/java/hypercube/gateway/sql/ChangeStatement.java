@@ -64,6 +64,10 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                 .anyMatch(kind -> kind.isInstance(statement));
     }
 
+    boolean isDelete() {
+        return (plan instanceof UnresolvedWith with ? with.child() : plan) instanceof DeleteFromTable;
+    }
+
     /** Carries the statement out on the draft of its table. */
     void applyTo(TableDraft draft, SparkSession session) {
         Optional<Boolean> isView = draft.found().map(found -> found.traits().view() != null);
