@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -36,6 +37,27 @@ class VersionsTest {
     void loadTwoTables(@TempDir Path folder) {
         it = Fixture.in(folder);
         it.replace("a=" + it.csv("x\n1\n"), "B=" + it.csv("x\n1\n"));
+    }
+
+    @Test
+    void anOperatorNamesTheTablesOfAnAnalystCalledPublic() {
+        var analyst = it.spark().newSession();
+        VersionCatalog.settings(it.folder().resolve("store").toString(), AnalystCalledPublic.class)
+                .forEach(analyst.conf()::set);
+        new Fixture(it.folder(), it.disk(), it.store(), analyst)
+                .change("public.own", "CREATE TABLE own AS SELECT 7 AS x");
+        assertEquals(List.of("[7]"), it.rows("SELECT x FROM public.public.own"));
+        assertThrows(AnalysisException.class, () -> it.rows("SELECT x FROM public.own"));
+        assertThrows(AnalysisException.class, () -> it.rows("SELECT x FROM public.public.a"));
+        it.change("public.own", "DROP TABLE public.public.own");
+        assertThrows(AnalysisException.class, () -> analyst.sql("SELECT x FROM own"));
+    }
+
+    public static final class AnalystCalledPublic extends VersionCatalog {
+        @Override
+        protected Optional<String> analyst() {
+            return Optional.of("public");
+        }
     }
 
     @Test

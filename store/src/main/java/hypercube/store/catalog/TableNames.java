@@ -28,8 +28,12 @@ record TableNames(Supplier<Map<String, Snapshot>> latest, Map<String, Snapshot> 
         String table = identifier.name().toLowerCase(Locale.ROOT);
         String[] namespace = identifier.namespace();
         var common = new TableName(Optional.empty(), table);
-        if (namespace.length > 1 || table.contains(".")) {
+        if (table.contains(".")) {
             return Optional.empty();
+        } else if (namespace.length > 1) {
+            return namespace.length == 2 && Stream.of(namespace).allMatch(DEFAULT::equalsIgnoreCase)
+                    ? Optional.of(new TableName(Optional.of(DEFAULT), table))
+                    : Optional.empty();
         } else if (namespace.length == 0) {
             return Optional.of(common);
         } else if (!isDefault(namespace)) {
@@ -67,6 +71,13 @@ record TableNames(Supplier<Map<String, Snapshot>> latest, Map<String, Snapshot> 
         return Stream.concat(Stream.of(DEFAULT), Stream.concat(analyst.stream(), owners))
                 .distinct()
                 .toList();
+    }
+
+    /** The schema that means this owner to every reader. An analyst who has the default schema's name has it twice. */
+    static String[] namespaceOf(TableName name) {
+        return name.owner().equals(Optional.of(DEFAULT))
+                ? new String[] {DEFAULT, DEFAULT}
+                : name.owner().stream().toArray(String[]::new);
     }
 
     static boolean isDefault(String[] namespace) {

@@ -202,7 +202,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     Identifier identifierOf(TableName table, Identifier written) {
         return names(version()).resolve(written).equals(Optional.of(table))
                 ? written
-                : Identifier.of(table.owner().stream().toArray(String[]::new), table.table());
+                : Identifier.of(TableNames.namespaceOf(table), table.table());
     }
 
     /** A version that a query has named. It stays pinned as the query's own does. */
