@@ -1,6 +1,7 @@
 package hypercube.gateway.night;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -136,6 +137,16 @@ class BatchLogTest {
         String sql = "SELECT count(*) FROM transfers";
         String id = resumed.soFar().queries().get(1).runs().get(0).id();
         assertTrue(RunIds.isRunOf(sql, context.textFor(sql), id));
+    }
+
+    /** The ids of 167f65e cover only the text, so such a result may be another store's. Those of 46addd32 cover both. */
+    @Test
+    void aResultIsKeptOnlyIfItsIdCoversItsContext() {
+        String sql = "SELECT count(*) FROM transfers";
+        String context = new BatchContext(1, "load", "UTC", Map.of(), text -> Map.of(), false, true).textFor(sql);
+        assertTrue(RunIds.isRunOf(sql, context, "8bd20a8c17c2-run"));
+        assertTrue(RunIds.isRunOf(sql, "", "95d5f1a090d9-run"));
+        assertFalse(RunIds.isRunOf(sql, context, "95d5f1a090d9-run"));
     }
 
     private BatchLog takenOver(BatchSummary left) {
