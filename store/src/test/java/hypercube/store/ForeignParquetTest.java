@@ -195,6 +195,26 @@ class ForeignParquetTest {
         assertEquals(List.of("[[7]]"), it.rows("SELECT to_json(v) FROM t"));
     }
 
+    /** Spark rebuilds it from unchecked bytes, and so repeats the items that overlap, however many they become. */
+    @Test
+    @KnownIssue(name = "variant-read-unchecked", failsWith = "nothing was thrown")
+    void aMalformedPartOfAShreddedVariantIsRefused() throws Exception {
+        it.replace("t=" + shreddedVariant("sound", "0c07"));
+        assertEquals(List.of("[7]"), it.rows("SELECT to_json(v) FROM t"));
+        Path malformed = shreddedVariant("malformed", "03020000020c07");
+        assertFails(ErrorCode.CORRUPT_FILE, "malformed.parquet", () -> it.append("t=" + malformed));
+    }
+
+    private Path shreddedVariant(String name, String hex) throws Exception {
+        String parts = "{metadata: unhex('010000'), value: unhex('%s'), typed_value: NULL::DOUBLE}".formatted(hex);
+        Path file = write(name, "SELECT %s AS v".formatted(parts), "");
+        editFooter(
+                file,
+                footer -> footer.addToKey_value_metadata(new KeyValue(ParquetReadSupport.SPARK_METADATA_KEY())
+                        .setValue(StructType.fromDDL("v VARIANT").json())));
+        return file;
+    }
+
     private Path variants(String name, String hex) throws Exception {
         Path file = write(name, "SELECT [{value: unhex('%s'), metadata: unhex('010000')}] AS v".formatted(hex), "");
         editFooter(

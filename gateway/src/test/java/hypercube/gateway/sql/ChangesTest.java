@@ -8,9 +8,11 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +22,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.unsafe.types.VariantVal;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +78,24 @@ class ChangesTest {
                 rows("SELECT id FROM t VERSION AS OF %d EXCEPT ALL SELECT id FROM t".formatted(first + 2)));
         rows("DELETE FROM t WHERE id IS NULL OR 1 = 1");
         assertEquals("", rows("FROM t"));
+    }
+
+    @Test
+    @KnownIssue(name = "variant-read-unchecked", failsWith = "nothing was thrown")
+    void aMalformedVariantInAnotherCatalogIsRefused() {
+        session.conf().set("spark.sql.catalog.lake", "org.apache.iceberg.spark.SparkCatalog");
+        session.conf().set("spark.sql.catalog.lake.type", "hadoop");
+        session.conf()
+                .set("spark.sql.catalog.lake.warehouse", home.resolve("lake").toString());
+        UDF1<String, VariantVal> ofHex = hex -> new VariantVal(HexFormat.of().parseHex(hex), new byte[] {1, 0, 0});
+        session.udf().register("of_hex", ofHex, DataTypes.VariantType);
+        String create = "CREATE TABLE lake.db.%s TBLPROPERTIES ('format-version' = 3) AS SELECT of_hex('%s') AS v";
+        session.sql(create.formatted("sound", "0c07"));
+        session.sql(create.formatted("overlapping", "03020000020c07"));
+
+        assertEquals("[7]", rows("SELECT to_json(v) FROM lake.db.sound"));
+        var refusal = assertThrows(Exception.class, () -> rows("SELECT to_json(v) FROM lake.db.overlapping"));
+        assertTrue(refusal.getMessage().contains("malformed VARIANT"), refusal::getMessage);
     }
 
     @Test
