@@ -138,6 +138,33 @@ class ChangesTest {
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
     }
 
+    /** Two spellings come in another order each time, as they may from a shuffle, and the first is kept. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT name FROM (%s)",
+                "%s UNION SELECT 'a' COLLATE UTF8_LCASE WHERE false",
+                "%s INTERSECT SELECT 'a' COLLATE UTF8_LCASE",
+                "%s EXCEPT SELECT 'b' COLLATE UTF8_LCASE"
+            })
+    void aSubqueryChoosesAmongEqualSpellingsOnce(String distinct) {
+        UDF1<Long, String> spelling = id -> (id + TaskContext.get().stageId()) % 2 == 0 ? "a" : "A";
+        session.udf().register("spelling", spelling, DataTypes.StringType);
+        session.conf().set("spark.sql.exchange.reuse", false);
+        String names = distinct.formatted("SELECT spelling(id) COLLATE UTF8_LCASE AS name FROM range(0, 2, 1, 1)");
+        rows("UPDATE t SET note = 'chosen' WHERE id IN (SELECT ascii(name) %% 4 + ascii(name) %% 3 FROM (%s))"
+                .formatted(names));
+        assertEquals("[12,12,1]", rows("SELECT count(*), count(DISTINCT id), count_if(note = 'chosen') FROM t"));
+    }
+
+    @Test
+    void aCorrelatedSubqueryMayNotChooseAmongSpellings() {
+        String update =
+                "UPDATE t SET day = 9 WHERE id = (SELECT ascii(min(u.note COLLATE %s)) FROM t u WHERE u.day = t.day)";
+        assertRefused(ErrorCode.BAD_SQL, "may choose other rows", update.formatted("UTF8_LCASE"));
+        assertEquals(first + 3, version(update.formatted("UTF8_BINARY")));
+    }
+
     /** On a cluster, the rows of both attempts could be left on different executors, and each reader would get either. */
     @Test
     void aSubqueryHasNoRowsOfAnAttemptThatSparkGaveUp() {

@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Offset;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.util.SchemaUtils;
 import scala.collection.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -32,7 +33,7 @@ final class CorrelatedChoices {
             throw new CodedException(
                     ErrorCode.BAD_SQL,
                     "The condition has a correlated subquery that may choose other rows each time that it is read, so"
-                            + " nothing was changed. Write it with EXISTS and no LIMIT, with min or max, or without correlation.");
+                            + " nothing was changed. Write it with EXISTS and no LIMIT, with min or max of values without a collation, or without correlation.");
         }
     }
 
@@ -49,7 +50,16 @@ final class CorrelatedChoices {
     private static boolean chooses(LogicalPlan plan) {
         return CHOICES.contains(plan.getClass())
                 || partsOf(plan.expressions()).anyMatch(part -> dependsOnOrder(part) || isSubqueryThatChooses(part))
+                || choosesASpelling(plan)
                 || CollectionConverters.asJava(plan.children()).stream().anyMatch(CorrelatedChoices::chooses);
+    }
+
+    /** Of the texts that a collation makes equal, a group keeps whichever comes first. */
+    private static boolean choosesASpelling(LogicalPlan step) {
+        return StoredSubqueries.mayChoose(step)
+                && (SchemaUtils.hasNonUTF8BinaryCollation(step.schema())
+                        || partsOf(step.expressions())
+                                .anyMatch(part -> SchemaUtils.hasNonUTF8BinaryCollation(part.dataType())));
     }
 
     private static boolean dependsOnOrder(Expression part) {

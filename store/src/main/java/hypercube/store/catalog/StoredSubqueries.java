@@ -16,7 +16,10 @@ import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
+import org.apache.spark.sql.catalyst.plans.logical.Distinct;
+import org.apache.spark.sql.catalyst.plans.logical.Except;
 import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Offset;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
@@ -39,8 +42,16 @@ import scala.runtime.BoxedUnit;
  * differently, rows would be lost or doubled.
  */
 final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
-    private static final List<Class<?>> MAY_CHOOSE =
-            List.of(GlobalLimit.class, Offset.class, Sample.class, Window.class, Aggregate.class, Deduplicate.class);
+    private static final List<Class<?>> MAY_CHOOSE = List.of(
+            GlobalLimit.class,
+            Offset.class,
+            Sample.class,
+            Window.class,
+            Aggregate.class,
+            Deduplicate.class,
+            Distinct.class,
+            Intersect.class,
+            Except.class);
 
     /** The extension's DerivedValues reads this, since how a decimal is compared depends on how it was computed. */
     private static final TreeNodeTag<LogicalPlan> STORED_FROM = new TreeNodeTag<>("hypercube.storedFrom");
@@ -115,7 +126,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
         return steps;
     }
 
-    private static boolean mayChoose(LogicalPlan step) {
+    static boolean mayChoose(LogicalPlan step) {
         return MAY_CHOOSE.contains(step.getClass()) || !step.deterministic();
     }
 
