@@ -26,4 +26,4 @@ An append of which only some files were deleted would fit no order, so an overwr
 **Still open.** Overwrites of some partitions make no check, since jobs that write different partitions must go on side by side. Two that overwrite one partition can keep both results, as `ofTwoOverwritesOfOnePartitionOnlyOneRemains` shows.
 An announcement for each partition was considered and not built. Such a write removes no other staging folder, so it cannot tell a crashed write from a paused one, and a crash would block that partition for good.
 
-By reading, any overwrite deletes a partition's folder by its name. If it is paused between its last check and that deletion, it also deletes what another write has published into that partition meanwhile.
+The first form of this fix [caused a loss](bug-overwrite-deletes-later-write.md).

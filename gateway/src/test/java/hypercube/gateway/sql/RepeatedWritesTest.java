@@ -15,12 +15,14 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.FailableRunnable;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.mapreduce.Job;
@@ -159,6 +161,43 @@ class RepeatedWritesTest {
         assertEquals(100, spark.read().parquet(crashed.toString()).count());
     }
 
+    /** The earlier overwrite has been stopped, so it will publish nothing. */
+    @Test
+    void anOverwriteDoesNotGiveWayToOneThatOnlyDeletes() {
+        twoPartitions(0).mode("overwrite").parquet(out.toString());
+        var write = hundredRows(
+                () -> GatedFiles.afterListing.set(() -> FileUtils.deleteDirectory(new File(out, "part=0"))));
+        write.mode("overwrite").parquet("gated:" + out);
+        assertNull(GatedFiles.afterListing.get(), "The other has deleted");
+        assertEquals(100, spark.read().parquet(out.toString()).count());
+        assertEquals(0, out.listFiles(File::isDirectory).length);
+    }
+
+    @Test
+    void anAppendWhileAnOverwriteDeletesKeepsAllItsRows() {
+        twoPartitions(0).mode("overwrite").parquet("gated:" + out);
+        GatedFiles.afterDeleting.set(() -> twoPartitions(20).mode("append").parquet(out.toString()));
+        twoPartitions(10).mode("overwrite").parquet("gated:" + out);
+        var ids = spark.read().parquet(out.toString()).select("id").sort("id");
+        assertEquals(List.of(10L, 11L, 20L, 21L), ids.as(Encoders.LONG()).collectAsList());
+    }
+
+    @Test
+    void anOverwriteFollowsNoLink(@TempDir File elsewhere) throws IOException {
+        hundredRows(() -> {}).parquet(elsewhere.toString());
+        Files.createSymbolicLink(new File(out, "part=7").toPath(), elsewhere.toPath());
+        twoPartitions(0).mode("overwrite").parquet(out.toString());
+        assertEquals(2, spark.read().parquet(out.toString()).count());
+        assertEquals(100, spark.read().parquet(elsewhere.toString()).count());
+    }
+
+    private static DataFrameWriter<Row> twoPartitions(long firstId) {
+        return spark.range(firstId, firstId + 2)
+                .withColumn("part", col("id").mod(2))
+                .write()
+                .partitionBy("part");
+    }
+
     @Test
     @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
     void ofTwoOverwritesOfOnePartitionOnlyOneRemains() {
@@ -216,9 +255,11 @@ class RepeatedWritesTest {
         assertTrue(failure.getMessage().contains("has published nothing"), failure::toString);
     }
 
-    /** Local files, with a step that runs once, just before a write publishes its first file. */
+    /** Local files, with steps that each run once: before a file is published, after the folder is listed, and after a deletion in a partition. */
     static final class GatedFiles extends RawLocalFileSystem {
         static final AtomicReference<FailableRunnable<IOException>> beforePublishing = new AtomicReference<>();
+        static final AtomicReference<FailableRunnable<IOException>> afterListing = new AtomicReference<>();
+        static final AtomicReference<FailableRunnable<IOException>> afterDeleting = new AtomicReference<>();
 
         @Override
         public URI getUri() {
@@ -227,11 +268,33 @@ class RepeatedWritesTest {
 
         @Override
         public boolean rename(Path from, Path to) throws IOException {
-            var step = beforePublishing.getAndSet(null);
+            pass(beforePublishing);
+            return super.rename(from, to);
+        }
+
+        @Override
+        public FileStatus[] listStatus(Path folder) throws IOException {
+            FileStatus[] listed = super.listStatus(folder);
+            if (!folder.toString().contains("staging")) {
+                pass(afterListing);
+            }
+            return listed;
+        }
+
+        @Override
+        public boolean delete(Path target, boolean recursive) throws IOException {
+            boolean deleted = super.delete(target, recursive);
+            if (target.toString().contains("part=")) {
+                pass(afterDeleting);
+            }
+            return deleted;
+        }
+
+        private static void pass(AtomicReference<FailableRunnable<IOException>> gate) throws IOException {
+            var step = gate.getAndSet(null);
             if (step != null) {
                 step.run();
             }
-            return super.rename(from, to);
         }
     }
 

@@ -4,7 +4,7 @@ import java.io.{FileNotFoundException, IOException}
 
 import scala.util.Try
 
-import org.apache.hadoop.fs.{FileSystem, Path}
+import org.apache.hadoop.fs.{FileStatus, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
@@ -75,18 +75,36 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   /** Leaves the folder without a result, or else fails before it has deleted anything. */
   private def makeWay(files: FileSystem): Unit = {
-    val (staged, published) = children(files).partition(isStaging)
-    val others = staged.filter(_.getName != ownFolder.getName)
-    // The second listing shows a write that has finished, and withdrawn its announcement, since the first.
+    val published = contents(files)
+    val others = children(files).filter(child => isStaging(child) && child.getName != ownFolder.getName)
+    // The second listing shows a write that has finished, and withdrawn its announcement, since the first. What has merely
+    // gone was deleted by an overwrite that this one has stopped.
     val meetsAnother = others.exists(other => files.exists(new Path(other, StagedWrites.Committing))) ||
-      children(files).filterNot(isStaging).toSet != published.toSet
+      !contents(files).map(_.getPath).forall(published.map(_.getPath).toSet)
     if (meetsAnother || !replacesAll && published.nonEmpty)
       throw new IOException(
         s"Another job has written to $path at the same time, so this one has published nothing. Run it again.")
     failIfStopped(files)
-    // Two overwrites that deleted each other's staged files here would leave no result at all.
-    delete(files, published)
+    // A later write may be publishing into the same partitions, so only what was listed goes, and a folder only if empty.
+    val (folders, plain) = published.partition(_.isDirectory)
+    delete(files, plain.map(_.getPath))
+    folders.foreach(folder => Try(files.delete(folder.getPath, false)))
   }
+
+  /** All that is not staged, with each folder after what it holds. A link counts as a file, and is not followed. */
+  private def contents(files: FileSystem, folder: Path = new Path(path)): Seq[FileStatus] =
+    unlessGone(files.listStatus(folder).toSeq).filterNot(entry => isStaging(entry.getPath)).flatMap { listed =>
+      unlessGone {
+        if (!listed.isDirectory) Seq(listed)
+        else if (files.getFileLinkStatus(listed.getPath).isSymlink)
+          Seq(new FileStatus(0, false, 0, 0, 0, listed.getPath))
+        else contents(files, listed.getPath) :+ listed
+      }
+    }
+
+  private def unlessGone(entries: => Seq[FileStatus]): Seq[FileStatus] =
+    try entries
+    catch { case _: FileNotFoundException => Nil }
 
   private def children(files: FileSystem): Seq[Path] = files.listStatus(new Path(path)).map(_.getPath).toSeq
 
