@@ -324,6 +324,37 @@ class ActionsTest {
         assertDoesNotThrow(() -> splitAcrossALoss(500));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM %s ORDER BY -id",
+                "SELECT id FROM %s GROUP BY id",
+                "SELECT id FROM %s ORDER BY id + 1 LIMIT 499"
+            })
+    void anRddsRandomSplitLimitsTheSameRowsBelowASortOrAGrouping(String sql) {
+        defineMixedJoin();
+        var rows = spark.sql(sql.formatted("(FROM range(2000, 3000) UNION ALL FROM mixed LIMIT 500)"));
+        var kept = rows.javaRDD()
+                .map(row -> row.getLong(0))
+                .randomSplit(new double[] {1}, 7)[0]
+                .collect();
+        assertTrue(Collections.max(kept) < 1000, "The limit takes rows in the order of their arrival");
+    }
+
+    @Test
+    @KnownIssue(name = "cached-rdd-split-overlaps", failsWith = "The splits repeat rows")
+    void theSplitOfACachedRddOutlastsTheLossOfItsBlocks() {
+        var joined = spark.sql("SELECT hash(a.id), b.id FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
+        var cached = joined.javaRDD().map(row -> row.getLong(1)).cache();
+        assertEquals(ROWS, cached.count());
+        var parts = cached.randomSplit(new double[] {1, 1}, 7);
+        var first = parts[0].collect();
+        SparkEnv.get().blockManager().master().removeRdd(cached.id(), true);
+        var second = parts[1].collect();
+        cached.unpersist(true);
+        assertTrue(Collections.disjoint(first, second), "The splits repeat rows");
+    }
+
     @Test
     void itsPartsNeverComeFromTwoChoices() {
         var failure = assertThrows(Exception.class, () -> splitAcrossALoss(500));

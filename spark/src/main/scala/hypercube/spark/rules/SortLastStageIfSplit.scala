@@ -43,17 +43,21 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
         if !cut.child.isInstanceOf[GatherFirstRowsExec] && cut.child.outputPartitioning != SinglePartition =>
       cut.mapChildren(all => GatherFirstRowsExec(cut.limit, inOneOrder(all)))
     case _ if !mayChangeOrder(rows) => rows
-    case sort: SortExec => SortIfSplitExec(sort.sortOrder, sort)
+    case sort: SortExec => SortIfSplitExec(sort.sortOrder, withSameInput(sort))
     case top: TakeOrderedAndProjectExec =>
-      replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child.output)))
+      withSameInput(replacing(top, top.copy(sortOrder = withoutTies(top.sortOrder, top.child.output))))
     case groups: BaseAggregateExec if isHashed(groups) =>
       val ignoresOrder = groups.aggregateExpressions.map(GuardedMoments.functionOf).forall(Repeatability.ignoresOrder)
-      SortIfSplitExec(keysOf(groups), if (ignoresOrder) groups else groups.mapChildren(inOneOrder))
+      SortIfSplitExec(keysOf(groups), if (ignoresOrder) withSameInput(groups) else groups.mapChildren(inOneOrder))
     case _ if shuffleOf(rows).exists(_.outputPartitioning == SinglePartition) =>
       SortIfSplitExec(Nil, rows, isGathered = true)
     case _ if isShuffled(rows) || !lastStage(rows).exists(mustComeAfterTheSort) => SortIfSplitExec(Nil, rows)
     case _ => rows.mapChildren(inOneOrder)
   }
+
+  /** For an operator that ignores the order of its input. Below a LIMIT, that order decides which rows it gets. */
+  private def withSameInput(operator: SparkPlan): SparkPlan =
+    operator.mapChildren(input => if (lastStage(input).exists(_.isInstanceOf[LimitExec])) inOneOrder(input) else input)
 
   /** A block sorts its own rows. A shuffle of sorted rows into one partition may be there to keep their order. */
   private def mayChangeOrder(rows: SparkPlan): Boolean = lastStage(rows).exists {
