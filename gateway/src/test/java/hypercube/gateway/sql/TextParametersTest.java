@@ -148,6 +148,23 @@ class TextParametersTest {
         assertEquals(expected, column(sql));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            id * 950 BETWEEN least(:low, :high) AND greatest(:low, :high)
+            id * 950.5 BETWEEN least(:high, :low, NULL) AND greatest(:half, greatest(:low, :high))
+            id * 1000F = greatest(:low, :high)
+            id * 1001 = greatest(:low, :high) + 1
+            id * 900 = greatest(:low, :empty)
+            acct = greatest(:acct, :low)
+            code = least(:one, :half)
+            id = 1 AND least(:low, :high) = '1000'
+            """)
+    void leastAndGreatestOrderByValueWhereTheyMeetANumber(String condition) {
+        session.conf().set(SessionSettingsGuard.PARAMETER + "low", "900");
+        session.conf().set(SessionSettingsGuard.PARAMETER + "high", "1000");
+        onlyTheFirstRowMatches(condition);
+    }
+
     @Test
     void aChangeSparesTheNeighbouringAccount() {
         session.sql("CREATE TABLE accounts AS FROM t");

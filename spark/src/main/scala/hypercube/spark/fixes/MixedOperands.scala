@@ -128,8 +128,14 @@ private object MixedOperands {
     case CreateArray(elements, _) => elements.flatMap(alternatives)
     case _: CaseWhen | _: If | _: Coalesce if value.dataType.isInstanceOf[StringType] && constant(value).isEmpty =>
       unapply(value).toSeq.flatMap(_.all).flatMap(alternatives)
+    // As texts, 1000 would come before 900.
+    case _: Least | _: Greatest if value.dataType.isInstanceOf[StringType] && value.children.forall(isNumeralOrNull) =>
+      value.children.flatMap(alternatives)
     case _ => Seq(value)
   }
+
+  private def isNumeralOrNull(text: Expression): Boolean =
+    constant(text).exists(known => known.value == null || Try(new BigDecimal(known.toString.trim)).isSuccess)
 
   def elementType(dataType: DataType): DataType = dataType match {
     case ArrayType(element, _) => elementType(element)
