@@ -78,6 +78,12 @@ class ForeignTablesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"CALL explain('SELECT 1')", "EXPLAIN ANALYZE SELECT 1"})
+    void ourStatementsAreKnownAfterAComment(String sql) {
+        assertEquals(1, site.newSession().sql("-- tonight\n" + sql).count());
+    }
+
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             quoteCharacter = '"',

@@ -56,7 +56,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
 
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
-        Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
+        Matcher explain = SqlLexer.afterComments(EXPLAIN_ANALYZE, sql);
         if (explain.lookingAt()) {
             return explainAnalyze(sql.substring(explain.end()));
         }
@@ -75,16 +75,16 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         }
         if (context instanceof NamedParameterContext named) {
             if (named.params().isEmpty()
-                    && (EXPLAIN_ANALYZE.matcher(sql).lookingAt()
+                    && (SqlLexer.afterComments(EXPLAIN_ANALYZE, sql).lookingAt()
                             || SessionParameters.of(session, sql).nonEmpty())) {
                 return parsePlan(sql);
             }
-            if (named.params().nonEmpty() && CALL.matcher(sql).lookingAt()) {
+            if (named.params().nonEmpty() && SqlLexer.afterComments(CALL, sql).lookingAt()) {
                 return NameParameterizedQuery$.MODULE$.apply(parsePlan(sql), named.params());
             }
         }
         ParameterContext pasted = pasted(context);
-        Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
+        Matcher explain = SqlLexer.afterComments(EXPLAIN_ANALYZE, sql);
         if (explain.lookingAt()) {
             return explainAnalyze(withParameters(sql.substring(explain.end()), pasted));
         }

@@ -85,10 +85,10 @@ record GuestParser(SparkSession session, ParserInterface host) implements Parser
     }
 
     private boolean isOurs(String sql) {
-        Matcher call = CALL.matcher(sql);
+        Matcher call = SqlLexer.afterComments(CALL, sql);
         return call.lookingAt()
                 ? GatewayCatalog.PROCEDURES.containsKey(call.group(1).toLowerCase(Locale.ROOT))
-                : GatewayParser.EXPLAIN_ANALYZE.matcher(sql).lookingAt()
+                : SqlLexer.afterComments(GatewayParser.EXPLAIN_ANALYZE, sql).lookingAt()
                         || SessionParameters.of(session, sql).nonEmpty();
     }
 

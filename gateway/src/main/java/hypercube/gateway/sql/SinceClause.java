@@ -21,7 +21,7 @@ public record SinceClause(long version, String query) {
     private static final Pattern CLAUSE = Pattern.compile("(?i)\\s*+SINCE\\s++VERSION\\s++(\\d{1,18})\\s");
 
     static Optional<SinceClause> in(String sql) {
-        Matcher clause = CLAUSE.matcher(sql);
+        Matcher clause = SqlLexer.afterComments(CLAUSE, sql);
         return clause.lookingAt()
                 ? Optional.of(new SinceClause(Long.parseLong(clause.group(1)), sql.substring(clause.end())))
                 : Optional.empty();
