@@ -122,8 +122,7 @@ final class SessionReplayLog {
                     || item.isShared() && mentions(unlogged, name)) {
                 expected.put(name, item);
                 if (item.restore == null) {
-                    boolean isAltered = state.containsKey(name)
-                            && !REPLACES_TEMPORARY.matcher(unlogged).find();
+                    boolean isAltered = state.containsKey(name) && !replacesTemporary(unlogged);
                     statements.add(new Step(unlogged, isAltered ? List.of(name) : goneDefinitions));
                 } else {
                     item.restore.forEach(sql -> statements.add(new Step(sql, List.of())));
@@ -135,6 +134,12 @@ final class SessionReplayLog {
         state = after;
         applied.put(gateway, statements.size());
         unlogged = null;
+    }
+
+    /** Quoted words count, since EXECUTE IMMEDIATE runs them. In an ALTER they are only a value or a comment. */
+    private static boolean replacesTemporary(String sql) {
+        return !StatementSplitter.verbOf(sql).equals("alter")
+                && REPLACES_TEMPORARY.matcher(sql).find();
     }
 
     /** Other clients change shared views too. */

@@ -15,6 +15,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.result.PrintableRows;
+import hypercube.gateway.sql.SqlLexer;
 import hypercube.store.disk.LocationParser;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -56,7 +57,7 @@ public final class ShellInterpreter {
               .quit                    leave, as does Ctrl-D
             EXPLAIN before a query shows its grid and estimate; EXPLAIN ANALYZE runs it too.
             """;
-    private static final Set<String> QUERIES = Set.of("select", "with", "from", "values", "table", "");
+    private static final Set<String> QUERIES = Set.of("select", "with", "from", "values", "table", "since", "");
 
     /** Statements that can be repeated at another gateway. Any other may be a load without a key. */
     private static final Set<String> REPEATABLE =
@@ -205,7 +206,8 @@ public final class ShellInterpreter {
         var verb = StatementSplitter.verbOf(sql);
         if (QUERIES.contains(verb)) {
             query(sql);
-        } else if (REPEATABLE.contains(verb) || PINNING.matcher(sql).lookingAt()) {
+        } else if (REPEATABLE.contains(verb)
+                || SqlLexer.afterComments(PINNING, sql).lookingAt()) {
             print(inSession(gateway -> statement(sql, gateway, () -> {})));
         } else {
             printReceipt(atMostOnce(sql));

@@ -146,6 +146,8 @@ class FailoverTest {
                 CREATE TEMP VIEW one AS SELECT * FROM csv.`%1$s`; DROP VIEW one;
                 CREATE TEMP VIEW two AS SELECT * FROM csv.`%1$s`; ALTER VIEW two RENAME TO moved; DROP VIEW moved;
                 CREATE TEMP VIEW three AS SELECT * FROM csv.`%1$s`; ALTER VIEW three AS SELECT 0 AS x; DROP VIEW three;
+                CREATE TEMP VIEW five AS SELECT * FROM csv.`%1$s`;
+                ALTER VIEW five AS SELECT length('create or replace temp') AS x; DROP VIEW five;
                 CREATE TEMP VIEW four AS SELECT * FROM csv.`%1$s`; CREATE OR REPLACE TEMP VIEW four AS SELECT 4 AS x
                 """.formatted(brief.toUri()));
         Files.delete(brief);
@@ -190,9 +192,26 @@ class FailoverTest {
     void whatWasDoneToATemporaryViewIsNotDoneToALastingOneOfItsName() {
         Client owner = new Client("""
                 USE spark_catalog.default;
+                CREATE VIEW five AS SELECT 5 AS x;
                 CREATE VIEW one AS SELECT 1 AS x; CREATE VIEW two AS SELECT 2 AS x; CREATE VIEW three AS SELECT 3 AS x""");
         assertEquals("4", withPastNamesakes.ask("TABLE four"));
         assertEquals("1,2,3", owner.ask("SELECT * FROM one, two, three"));
+        assertEquals("5", owner.ask("TABLE five"));
+    }
+
+    @Test
+    void aQuerySinceAVersionIsLimitedLikeAnyOther() {
+        var client = new Client(".rows 2");
+        assertEquals("2\n2", client.ask("SINCE VERSION 2 SELECT x FROM t, range(5)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-- my hunt\n", " /* 😀 /* nested */ */"})
+    void aCommentMayPrecedeOurOwnClauses(String comment) {
+        var client = new Client("SET spark.hypercube.param.least=0");
+        String query = comment + "SINCE VERSION 2 SELECT x FROM t WHERE x > :least";
+        assertEquals("2", client.ask(query));
+        assertDoesNotThrow(() -> client.ask(comment + "EXPLAIN ANALYZE " + query));
     }
 
     @Test
