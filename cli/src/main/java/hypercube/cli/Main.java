@@ -26,7 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "1:Failed; nothing was published for what failed",
             "2:Bad input: SQL, file, option or credentials",
             "3:Refused for now, such as too few workers; try later",
-            "4:A load's or a change's outcome is unknown; repeat it with the same key"
+            "4:The outcome of a load, change, backup, restore or CALL is unknown; the message says what to do"
         },
         subcommands = {
             DemoCommand.class,
