@@ -10,6 +10,7 @@ import hypercube.cli.client.GatewayProcess;
 import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.result.ResultParts;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -334,6 +335,16 @@ class RemoteCommandsTest {
             assertEquals("[[1,-1,7], [2,-2,7]]", rows.toString());
             assertEquals(
                     List.of("id", "ID_2", "id_1"), List.of(rows.get(0).schema().fieldNames()));
+        }
+    }
+
+    /** The JDBC driver's {@code executeUpdate} runs a statement through this client, and then throws if it has columns. */
+    @Test
+    @KnownIssue(name = "jdbc-update-throws-after-saving", failsWith = "executeUpdate would throw")
+    void aChangeGivesTheJdbcDriverNoColumns() throws IOException {
+        try (var session = SessionFactory.remote(gateway.url() + "/;user_agent=Spark%20Connect%20JDBC")) {
+            var answer = session.sql("CREATE TABLE by_jdbc (x INT)");
+            assertEquals(List.of(), List.of(answer.columns()), "executeUpdate would throw");
         }
     }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,13 @@ class StatementSplitterTest {
     void signsWithinASettingsValueHideNoSemicolon(String value) {
         List<String> statements = List.of("SELECT 1", "SET a = " + value, "set b=" + value, "SELECT /* c */ 2");
         assertEquals(new StatementSplitter(statements, ""), StatementSplitter.in(String.join(";\n", statements) + ";"));
+    }
+
+    @Test
+    @KnownIssue(name = "shell-cuts-sql-script", failsWith = "The script was cut")
+    void aScriptIsOneStatement() {
+        String script = "BEGIN DECLARE x INT DEFAULT 1; SELECT x; END";
+        assertEquals(List.of(script), StatementSplitter.in(script + ";").whole(), "The script was cut");
     }
 
     @Test
