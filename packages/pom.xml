@@ -18,6 +18,12 @@
       <optional>true</optional>
     </dependency>
     <dependency>
+      <groupId>hypercube</groupId>
+      <artifactId>hypercube-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.delta</groupId>
       <artifactId>delta-spark_4.1_2.13</artifactId>
       <version>4.4.1</version>

@@ -10,6 +10,7 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.spark.Hypercube;
 import hypercube.spark.foreign.ForeignTables;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -36,6 +40,7 @@ class ForeignTablesTest {
     private static final String PAYMENTS = "SELECT id, pmod(hash(id), 400) AS payer, pmod(hash(id, 1), 400) AS payee, "
             + "CAST(id %% 977 / 7 AS DECIMAL(9, 2)) AS amount, nullif(concat('m', id %% 13), 'm0') AS memo, "
             + "CAST(id %% 3 AS INT) AS region FROM range(%d, %d, 1, 1)";
+    private static final String LAST_COMMIT = "spark.databricks.delta.lastCommitVersionInSession";
     private static final List<String> QUERIES = List.of(
             "SELECT a.id, b.memo, c.amount FROM $ a JOIN $ b ON a.payee = b.payer "
                     + "JOIN $ c ON b.payee = c.payer AND c.payee = a.payer WHERE a.region = 1 AND b.amount > 20",
@@ -252,6 +257,157 @@ class ForeignTablesTest {
         assertFails("has been removed from the Parquet table", query);
     }
 
+    @Test
+    void eachListingOfAFolderKeepsItsOwnFiles() {
+        String folder = lake.resolve("listed").toString();
+        List<String> queries = Stream.of("added", "older", "oldest", "cur")
+                .map(view -> "SELECT count(*) FROM " + view)
+                .toList();
+        for (int run = 0; run < 2; run++) {
+            SparkSession night = site.newSession();
+            append(1, "parquet", folder);
+            var first = night.read().parquet(folder);
+            first.createOrReplaceTempView("cur");
+            night.sql("FROM cur").createOrReplaceTempView("oldest");
+            append(2, "parquet", folder);
+            night.read().parquet(folder).createOrReplaceTempView("cur");
+            night.sql("SELECT id FROM range(9) WHERE id IN (SELECT id FROM cur)")
+                    .createOrReplaceTempView("older");
+            append(4, "parquet", folder);
+            var last = night.read().parquet(folder);
+            last.createOrReplaceTempView("cur");
+            last.exceptAll(first).createOrReplaceTempView("added");
+            pin(night);
+            assertEquals("[[[6]], [[2]], [[1]], [[7]]]", answers(night, queries).toString());
+        }
+    }
+
+    @Test
+    void aListingThatHasNoPinYetTakesThatOfItsEqual() {
+        String folder = lake.resolve("shared").toString();
+        for (String view : List.of("base", "derived")) {
+            append(2, "parquet", folder);
+            SparkSession night = batch(List.of());
+            night.read().parquet(folder).union(night.read().parquet(folder)).createOrReplaceTempView("base");
+            night.sql("FROM base").createOrReplaceTempView("derived");
+            assertEquals(List.of("[4]"), rows(night, "SELECT count(*) FROM " + view));
+            pins.keySet().retainAll(List.of(DigestUtils.sha256Hex("Parquet table " + folder + " of the view base")));
+        }
+    }
+
+    @Test
+    void anIcebergTableThatIsReadByItsPathKeepsItsPin() {
+        site.sql("CREATE TABLE ice.db.placed USING iceberg AS SELECT 1 AS a");
+        site.sql("ALTER TABLE ice.db.placed CREATE TAG one");
+        site.sql("ALTER TABLE ice.db.placed CREATE BRANCH side");
+        String path = lake.resolve("ice/db/placed").toString();
+        List<String> queries = Stream.of("early", "late", "tagged", "selected", "forked")
+                .map(view -> "SELECT count(*) FROM " + view)
+                .toList();
+        for (int run = 0; run < 2; run++) {
+            SparkSession night = batch(List.of());
+            night.conf().set("spark.sql.catalog.default_iceberg", "org.apache.iceberg.spark.SparkCatalog");
+            night.conf().set("spark.sql.catalog.default_iceberg.type", "hadoop");
+            night.conf().set("spark.sql.catalog.default_iceberg.warehouse", lake.toString());
+            Supplier<DataFrameReader> reader = () -> night.read().format("iceberg");
+            reader.get().load(path).createOrReplaceTempView("early");
+            site.sql("INSERT INTO ice.db.placed VALUES (2)");
+            reader.get().load(path).createOrReplaceTempView("late");
+            reader.get().option("versionAsOf", "one").load(path).createOrReplaceTempView("tagged");
+            reader.get().load(path + "#tag_one").createOrReplaceTempView("selected");
+            reader.get().option("branch", "side").load(path).createOrReplaceTempView("forked");
+            assertEquals(
+                    "[[[2]], [[2]], [[1]], [[1]], [[1]]]",
+                    answers(night, queries).toString(),
+                    "run " + run);
+        }
+    }
+
+    @Test
+    void aResultOfAnotherDeltaVersionIsNotKept(@TempDir Path out) {
+        String path = lake.resolve("travelled").toString();
+        append(1, "delta", path);
+        append(2, "delta", path);
+        Function<String, String> asOf = version -> {
+            SparkSession program = site.newSession();
+            program.read().format("delta").load(path + version).createOrReplaceTempView("t");
+            return night(program, out);
+        };
+        assertEquals(
+                List.of("complete", "OUTPUT_EXISTS", "OUTPUT_EXISTS", "complete"),
+                Stream.of("@v0", "@v1", "", "@v0").map(asOf).toList());
+    }
+
+    @Test
+    void aProgramThatWritesToDeltaResumesItsNight(@TempDir Path out) {
+        for (int run = 0; run < 2; run++) {
+            SparkSession program = site.newSession();
+            program.range(1).write().mode("append").format("delta").save(lake + "/runs");
+            assertEquals(String.valueOf(run), program.conf().get(LAST_COMMIT));
+            program.sql("CREATE TEMPORARY FUNCTION one() RETURNS INT RETURN 1");
+            program.sql("CREATE TEMPORARY VIEW t AS SELECT one() AS a");
+            assertEquals("complete", night(program, out));
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "same-program-not-resumed", failsWith = "OUTPUT_EXISTS")
+    void aProgramThatWritesToDeltaOnlyOnceResumesItsNight(@TempDir Path out) {
+        SparkSession program = site.newSession();
+        program.range(1).createOrReplaceTempView("t");
+        program.conf().set(LAST_COMMIT, 0);
+        assertEquals("complete", night(program, out));
+        program.conf().unset(LAST_COMMIT);
+        assertEquals("complete", night(program, out));
+    }
+
+    @Test
+    void aViewOverAWildcardIsResumedAfterAFileIsAdded(@TempDir Path home) {
+        assertEquals("complete", resumedOver(home, "*.parquet"));
+    }
+
+    @Test
+    @KnownIssue(name = "same-program-not-resumed", failsWith = "OUTPUT_EXISTS")
+    void aViewOverSeveralWildcardsIsResumedAfterAFileIsAdded(@TempDir Path home) {
+        assertEquals("complete", resumedOver(home, "*.parquet", "part-*"));
+    }
+
+    @Test
+    @KnownIssue(name = "two-names-two-pins", failsWith = "by its path")
+    void aTableHasOneStateUnderAllItsNames() {
+        site.sql("CREATE TABLE named USING parquet AS SELECT 1 AS a");
+        SparkSession night = batch(List.of());
+        assertEquals(List.of("[1]"), rows(night, "FROM named"));
+        site.sql("INSERT INTO named VALUES (2)");
+        assertEquals(List.of("[1]"), rows(night, "FROM parquet.`" + lake + "/warehouse/named`"), "by its path");
+    }
+
+    private static String resumedOver(Path home, String... wildcards) {
+        String[] paths = Stream.of(wildcards).map(own -> home + "/in/" + own).toArray(String[]::new);
+        Supplier<String> run = () -> {
+            append(1, "parquet", home + "/in");
+            SparkSession program = site.newSession();
+            program.read().parquet(paths).createOrReplaceTempView("t");
+            return night(program, home.resolve("out"));
+        };
+        assertEquals("complete", run.get());
+        return run.get();
+    }
+
+    /** The status of a night over the view t, or the code with which its query failed. */
+    private static String night(SparkSession program, Path out) {
+        Row ended = program.sql(
+                        "CALL night(:queries, :out)",
+                        Map.<String, Object>of("queries", Json.write(Map.of("q", "FROM t")), "out", out.toString()))
+                .head();
+        JsonNode night = Json.read(ended.getString(0), JsonNode.class);
+        return night.at("/queries/0/error/code").asText(night.path("status").asText());
+    }
+
+    private static void append(int count, String format, String path) {
+        site.range(0, count, 1, 1).write().mode("append").format(format).save(path);
+    }
+
     private static void writeIds(int count, Path file) throws IOException {
         Path folder = lake.resolve("ids-" + count);
         site.range(0, count, 1, 1).write().parquet(folder.toString());
@@ -269,10 +425,14 @@ class ForeignTablesTest {
 
     private SparkSession batch(List<String> queries) {
         SparkSession session = site.newSession();
-        ForeignTables.pin(session, (name, proposal) -> pins.computeIfAbsent(name, absent -> proposal.get()));
+        pin(session);
         session.conf().set("spark.hypercube.eager", true);
         queries.forEach(query -> Hypercube.expect(session.sql(query)));
         return session;
+    }
+
+    private void pin(SparkSession session) {
+        ForeignTables.pin(session, (name, proposal) -> pins.computeIfAbsent(name, absent -> proposal.get()));
     }
 
     private static JsonNode report(SparkSession session, String query) {

@@ -51,6 +51,7 @@ import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.CalendarInterval;
 import org.apache.spark.unsafe.types.UTF8String;
 import scala.Enumeration;
+import scala.Option;
 import scala.Product;
 
 /**
@@ -78,18 +79,30 @@ final class PlanDigest {
     /** Whether only what is asked counts, and not the rows, the time or the chance that it meets. */
     private final boolean isOfDefinition;
 
-    private PlanDigest(boolean isOfDefinition) {
+    /** Whether files count by {@link ForeignTables#requestOf}, where they have one. */
+    private final boolean isByRequests;
+
+    private PlanDigest(boolean isOfDefinition, boolean isByRequests) {
+        this.isByRequests = isByRequests;
         this.isOfDefinition = isOfDefinition;
     }
 
     /** For a DataFrame, what the text is for a query. Tables count by their names, and files by their paths. */
     static Optional<String> ofDefinition(LogicalPlan plan) {
-        var digest = new PlanDigest(true);
-        return digest.add(plan) ? Optional.of(digest.hasher.hash().toString()) : Optional.empty();
+        return new PlanDigest(true, false).hashOf(plan);
+    }
+
+    /** The same, but a version of Delta Lake counts too, and a wildcard over Parquet files counts as it was written. */
+    static Optional<String> ofRequest(LogicalPlan plan) {
+        return new PlanDigest(true, true).hashOf(plan);
+    }
+
+    private Optional<String> hashOf(LogicalPlan plan) {
+        return add(plan) ? Optional.of(hasher.hash().toString()) : Optional.empty();
     }
 
     static Optional<String> of(Dataset<?> query) {
-        var digest = new PlanDigest(false);
+        var digest = new PlanDigest(false, false);
         var settings = new TreeMap<>(asJava(query.sparkSession().conf().getAll()));
         settings.keySet().removeIf(key -> !key.startsWith("spark.sql."));
         boolean whole = digest.add(settings.toString())
@@ -137,7 +150,10 @@ final class PlanDigest {
         } else if (part instanceof V2TableReference table) {
             return addAll(List.of(table.name(), textOf(table.options()), table.output()));
         } else if (part instanceof LogicalRelation scan && scan.relation() instanceof HadoopFsRelation files) {
-            String paths = files.location().rootPaths().mkString("\n");
+            Option<String> request = isByRequests ? ForeignTables.requestOf(scan) : Option.empty();
+            String paths = request.isDefined()
+                    ? request.get()
+                    : files.location().rootPaths().mkString("\n");
             return addAll(List.of(paths, textOf(asJava(files.options())), scan.output()));
         } else if (part instanceof View view) {
             return add(view.child());

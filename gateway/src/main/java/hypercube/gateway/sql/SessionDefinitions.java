@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import hypercube.core.error.CodedException;
 import hypercube.gateway.Json;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.spark.foreign.ForeignTables;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.apache.spark.sql.execution.command.ViewHelper$;
 /** Tells what the names in a night's query stand for in its session, in words that are the same in every process. */
 final class SessionDefinitions {
     private static final Pattern COMPUTED_NAME = Pattern.compile("(?i)\\bIDENTIFIER\\s*+\\(");
+    private static final String LAST_COMMIT = "spark.databricks.delta.lastCommitVersionInSession";
 
     private record Definition(Pattern name, Supplier<String> text) {}
 
@@ -60,7 +62,7 @@ final class SessionDefinitions {
 
     /** It may have too much, since a word that spells a name is taken for that name. */
     SortedMap<String, String> usedBy(String sql) {
-        var used = new TreeMap<>(ofEveryQuery);
+        var used = withFirstCommit("session", ofEveryQuery);
         TextVariables.Text pasted = withVariables(sql);
         String text = pasted.sql();
         if (isGuest() || pasted.readsProcess()) {
@@ -117,18 +119,42 @@ final class SessionDefinitions {
     private String textOf(TemporaryViewRelation view) {
         if (view.plan().isDefined()) {
             return PlanDigest.ofDefinition(view.plan().get())
+                    .map(digest -> textOf(
+                            digest, PlanDigest.ofRequest(view.plan().get()).orElseThrow()))
                     .orElseGet(() -> session.sparkContext().applicationId() + System.identityHashCode(view));
         }
         var table = view.tableMeta();
-        return table.viewText().get() + "\n" + table.schema().sql() + new TreeMap<>(asJava(table.properties()));
+        return table.viewText().get() + "\n" + table.schema().sql()
+                + withFirstCommit("view " + table.qualifiedName(), asJava(table.properties()));
     }
 
-    private static String textOf(ExpressionInfo function) {
+    /**
+     * Gives each request one text for the whole night, and no two the same. Published results are signed with the definition's
+     * digest, which misses a Delta table's version and changes with a wildcard's matches. So the first request to have such a
+     * digest keeps it.
+     */
+    private String textOf(String definition, String request) {
+        if (request.equals(definition)) {
+            return definition;
+        }
+        String owner = ForeignTables.firstValue(session, "Request of " + definition, request);
+        return ForeignTables.firstValue(session, "Text of " + request, owner.equals(request) ? definition : request);
+    }
+
+    /** Delta Lake notes its last commit in a setting. That changes no answer, so a night keeps the value that it first saw. */
+    private SortedMap<String, String> withFirstCommit(String owner, Map<String, String> settings) {
+        var kept = new TreeMap<>(settings);
+        kept.replaceAll((key, value) ->
+                key.endsWith(LAST_COMMIT) ? ForeignTables.firstValue(session, key + " of " + owner, value) : value);
+        return kept;
+    }
+
+    private String textOf(ExpressionInfo function) {
         var fields = new TreeMap<String, String>();
         Json.read(function.getUsage(), ObjectNode.class)
                 .properties()
                 .forEach(field -> fields.put(field.getKey(), field.getValue().asText()));
         fields.remove("sqlFunction.createTime");
-        return fields.toString();
+        return withFirstCommit("function " + function.getName(), fields).toString();
     }
 }

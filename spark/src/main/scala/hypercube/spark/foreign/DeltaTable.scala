@@ -12,6 +12,8 @@ private final class DeltaTable private (relation: LogicalRelation, index: Reflec
   override def name: String =
     s"Delta table ${index("path")}${index("versionToUse").as[Option[Long]].fold("")(version => s" as of $version")}"
 
+  override def request: Option[String] = Some(name)
+
   override def describe(state: ObjectNode): Unit = {
     val snapshot = index("getSnapshot")
     state.put("table", snapshot("metadata")("id").toString).put("version", snapshot("version").as[java.lang.Long])

@@ -11,8 +11,14 @@ private trait ForeignTable {
   /** The same for every query that means this table, whatever is written to it in between. */
   def name: String
 
+  /** The name of another pin that describes the same state at present. This table's pin begins as a copy of it. */
+  def equalPin: Option[String] = None
+
   /** Whatever else decides the rows that this query gets from one state of the table. */
   def reading: String = ""
+
+  /** What the reader asked for, where the relation's root paths do not tell it. */
+  def request: Option[String] = None
 
   /** Writes down the table's present state. Later builds must be able to read it. */
   def describe(state: ObjectNode): Unit

@@ -4,6 +4,7 @@ import java.io.Closeable
 import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
 
+import com.fasterxml.jackson.databind.ObjectMapper
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.{classic, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, LeafNode, LogicalPlan}
@@ -13,6 +14,8 @@ object ForeignTables {
 
   /** Names the session's pins, so that Spark's copies of the session find them too. */
   private[foreign] val Setting = "hypercube.pins"
+
+  private val Json = new ObjectMapper
 
   private val open = new ConcurrentHashMap[String, TablePins]
 
@@ -40,12 +43,26 @@ object ForeignTables {
   /** The analysed query with each such table as a snapshot. It pins those that the session has not read yet. */
   def withSnapshots(session: SparkSession, query: LogicalPlan): LogicalPlan = pinned(session, query, mayLayOut = true)
 
+  /** What a relation's reader asked for, where its root paths do not tell it: a version of Delta Lake, or a wildcard. */
+  def requestOf(relation: LogicalPlan): Option[String] = ForeignTable.of(relation).flatMap(_.request)
+
+  /** The value that the session's batch first gave under this name, also before it was resumed. */
+  def firstValue(session: SparkSession, name: String, value: String): String = idOf(session).fold(value) { id =>
+    val proposal = Json.createObjectNode().put("name", name).put("value", value)
+    Json.readTree(pinsOf(id).first(name, proposal.toString)).get("value").asText
+  }
+
+  private def pinsOf(id: String): TablePins =
+    Option(open.get(id)).getOrElse(throw new CodedException(ErrorCode.CANCELLED, "The night has ended."))
+
   private[foreign] def pinned(session: SparkSession, plan: LogicalPlan, mayLayOut: => Boolean): LogicalPlan =
     idOf(session).filterNot(_ => plan.isStreaming || plan.exists(_.isInstanceOf[Command])).fold(plan) { id =>
-      def pins = Option(open.get(id)).getOrElse(throw new CodedException(ErrorCode.CANCELLED, "The night has ended."))
-      ParquetFolder.notingTheirViews(plan).transformUpWithSubqueries {
+      ViewListings.noted(plan, session).transformUpWithSubqueries {
         case leaf: LeafNode if !PinnedRelations.isPinned(leaf) =>
-          ForeignTable.of(leaf).map(table => PinnedRelations.replace(leaf, pins.of(table), mayLayOut)).getOrElse(leaf)
+          ForeignTable
+            .of(leaf)
+            .map(table => PinnedRelations.replace(leaf, pinsOf(id).of(table), mayLayOut))
+            .getOrElse(leaf)
       }
     }
 

@@ -26,7 +26,7 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
     Seq("start-snapshot-id", "end-snapshot-id").flatMap(end => Option(relation.options.get(end)).map(id => s"$end $id"))
 
   override lazy val name: String = {
-    val spelled = (relation.catalog.map(_.name) ++ relation.identifier.map(_.toString)).mkString(".")
+    val spelled = (relation.catalog.map(_.name) ++ relation.identifier.map(IcebergTable.textOf)).mkString(".")
     val folded = Some(spelled.toLowerCase(Locale.ROOT)).filter(_ == spelled || goesByLowerCaseToo).getOrElse(spelled)
     val branch = loaded("branch").toOption.map(_.toString).filter(_ != "main")
     (Seq("Iceberg table", folded) ++ branch ++ relation.timeTravelSpec.map(_.toString) ++ increment).mkString(" ")
@@ -91,6 +91,12 @@ private object IcebergTable {
   def of(plan: LogicalPlan): Option[ForeignTable] = PartialFunction.condOpt(plan) {
     case relation: DataSourceV2Relation if relation.identifier.nonEmpty && holdsRows(Reflected(relation.table)) =>
       new IcebergTable(relation)
+  }
+
+  /** The identifier of a path prints only its address in memory. */
+  private def textOf(identifier: Identifier): String = {
+    val own = Reflected(identifier)
+    if (own.is("org.apache.iceberg.spark.PathIdentifier")) own("location").toString else identifier.toString
   }
 
   /** Its lists of files and of snapshots are tables too. */

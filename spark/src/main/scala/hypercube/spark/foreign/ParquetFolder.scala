@@ -10,7 +10,7 @@ import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation
 import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, View}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
@@ -31,9 +31,22 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
       .orElse(files.options.get(WrittenPath).orElse(files.options.get("path")).map(new Path(_).toString))
       .getOrElse(files.location.rootPaths.mkString(", "))
     val choosing = options.filter { case (option, _) => ListingOptions.exists(_.equalsIgnoreCase(option)) }
-    val view = files.options.get(ListingView).fold("")(own => s" of the view $own")
+    val view = files.options.get(ViewListings.Owner).fold("")(own => s" of the view $own")
     s"Parquet table $place${choosing.mkString}$view"
   }
+
+  override def equalPin: Option[String] = files.options.get(ViewListings.EqualPin)
+
+  /** With the legacy setting, the option may be only one of several paths. */
+  override def request: Option[String] = files.options
+    .get("path")
+    .filter(path => path.exists(Wildcards.contains(_)) && relation.catalogTable.isEmpty)
+    .filterNot(_ => files.sparkSession.sessionState.conf.legacyPathOptionBehavior)
+    .map(new Path(_))
+    .map { path =>
+      val settings = files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
+      path.getFileSystem(settings).makeQualified(path).toString
+    }
 
   override def reading: String = files.dataSchema.json + options.mkString
 
@@ -82,7 +95,7 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
 
 private object ParquetFolder {
   private val WrittenPath = "hypercube.path"
-  private val ListingView = "hypercube.view"
+  private val Wildcards = "*?[{"
   private val ListingOptions =
     Seq("pathGlobFilter", "recursiveFileLookup", "modifiedBefore", "modifiedAfter", "basePath")
 
@@ -102,19 +115,8 @@ private object ParquetFolder {
     case _ => table
   }
 
-  /** A view of a DataFrame keeps the files that it found when it was made, so no other reader may share its pin. */
-  def notingTheirViews(query: LogicalPlan): LogicalPlan = query.transformUpWithSubqueries {
-    case view: View if view.isTempViewStoringAnalyzedPlan =>
-      view.transformUpWithSubqueries {
-        case table @ LogicalRelationWithTable(files: HadoopFsRelation, _)
-            if isPlain(files) && !files.options.contains(ListingView) =>
-          val options = files.options.updated(ListingView, view.desc.qualifiedName)
-          table.copy(files.copy(options = options)(files.sparkSession))
-      }
-  }
-
   /** Table formats extend Spark's reader and its listing, and their files alone do not tell their rows. */
-  private def isPlain(files: HadoopFsRelation): Boolean = files.fileFormat.getClass == classOf[ParquetFileFormat] &&
+  def isPlain(files: HadoopFsRelation): Boolean = files.fileFormat.getClass == classOf[ParquetFileFormat] &&
     files.location.getClass.getName.startsWith("org.apache.spark.sql.execution.")
 
   private def valuesOf(partition: JsonNode, schema: StructType): InternalRow =

@@ -29,8 +29,11 @@ private final class TablePins(batch: SparkSession, log: PinLog) {
     } finally slot.lock.unlock()
   }
 
+  def first(name: String, proposal: => String): String = log.first(DigestUtils.sha256Hex(name), () => proposal)
+
   private def pin(table: ForeignTable): PinnedTable = reader.run { session =>
-    val state = log.first(DigestUtils.sha256Hex(table.name), () => describe(table))
+    val shared = table.equalPin.map(first(_, describe(table)))
+    val state = first(table.name, shared.getOrElse(describe(table)))
     val source = table.open(Json.readTree(state), session)
     PinnedTable(DigestUtils.sha256Hex(state + table.reading), count(source, session))(table.name, source, reader)
   }
