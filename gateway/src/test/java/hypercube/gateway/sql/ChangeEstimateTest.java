@@ -1,0 +1,73 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares what a statement shuffles with its first estimate, as the audit log has them. */
+@Tag("slow")
+class ChangeEstimateTest {
+    private static final String IN_A_TRIANGLE =
+            " WHERE a IN (SELECT x.a FROM t x JOIN t y ON y.a = x.b JOIN t z ON z.a = y.b AND z.b = x.a)";
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession engine;
+
+    @BeforeAll
+    static void start() {
+        System.setProperty(
+                GatewaySetting.AUDIT_FILE.key(), home.resolve("audit").toString());
+        engine = SessionFactory.embedded(home);
+        System.clearProperty(GatewaySetting.AUDIT_FILE.key());
+        engine.sql("CREATE TABLE t AS SELECT pmod(hash(id), 3000) a, pmod(hash(id, 1), 3000) b FROM range(50000)");
+        engine.sql("CREATE TABLE w AS SELECT id a, 0 flag FROM range(0, 100, 1, 1)");
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.stop();
+    }
+
+    @Test
+    void aQueryKeepsItsFirstEstimate() throws IOException {
+        SessionFactory.call(engine, "CALL run(:sql)", Map.of("sql", "SELECT count(*) AS n FROM w" + IN_A_TRIANGLE));
+        assertFirstEstimateKept();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE w SET flag = 1", "DELETE FROM w"})
+    @KnownIssue(name = "change-outgrows-first-estimate", failsWith = "over 1.5 times the first estimate")
+    void soDoesAChange(String change) throws IOException {
+        engine.sql(change + IN_A_TRIANGLE);
+        assertFirstEstimateKept();
+    }
+
+    private static void assertFirstEstimateKept() throws IOException {
+        List<String> lines = Files.readAllLines(home.resolve("audit"));
+        JsonNode end = Json.read(lines.get(lines.size() - 1), JsonNode.class);
+        long shuffled = end.path("shuffled_rows").asLong();
+        assertTrue(shuffled > 0, "No join has ended: " + end);
+        assertTrue(
+                shuffled <= 1.5 * end.get("first_estimated_rows").asLong(),
+                "The rows are over 1.5 times the first estimate: " + end);
+    }
+}
