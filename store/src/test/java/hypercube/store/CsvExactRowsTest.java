@@ -426,6 +426,20 @@ class CsvExactRowsTest {
     }
 
     @Test
+    @KnownIssue(name = "csv-text-row-taken-for-header", failsWith = MISREAD)
+    void aFirstRowOfLowerCaseWordsIsNoHeader() {
+        assertExactOrRefused("[ada,rome] [ben,oslo] [cleo,bern]", "ada,rome~ben,oslo~cleo,bern");
+    }
+
+    @Test
+    void onlyAnOptionTellsSuchARowFromUnusualNames() {
+        load(REPLACE, Map.of(), "left,right~up,down~hot,cold");
+        assertEquals("[hot,cold] [up,down]", rows());
+        load(REPLACE, Map.of("header", "0"), "left,right~up,down~hot,cold");
+        assertEquals("[hot,cold] [left,right] [up,down]", rows());
+    }
+
+    @Test
     void aDoubledCarriageReturnAddsNoRow() {
         load(REPLACE, Map.of(), "id\r\r~1\r\r~2\r\r~");
         assertEquals("[1] [2]", rows());
