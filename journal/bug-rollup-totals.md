@@ -20,3 +20,7 @@ So a window over each group, which needs the aggregate's own shuffle and sort, d
 A correlated subquery without keys is left as Spark plans it, and gives NULL.
 
 **Test.** `GroupingSetsTest`, against DuckDB.
+
+**Still open.** That NULL is the known issue `correlated-pandas-total-is-null`, which a review of the documents found unlisted and `PythonTotalsTest.aCorrelatedTotalOverNoRowsFailsToo` shows.
+Spark turns the subquery into an outer join with a grouping, and takes NULL for the function's value where a row has no partner. No fix was tried. The right value needs a call of Python on no rows.
+Failing instead would also end the queries for which NULL is right, such as those with a maximum.
