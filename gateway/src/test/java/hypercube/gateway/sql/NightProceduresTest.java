@@ -20,6 +20,7 @@ import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.night.NightSubmission;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -99,6 +102,16 @@ class NightProceduresTest {
         }
         session.sql(change);
         assertEquals("OUTPUT_EXISTS", errorOf(sql));
+    }
+
+    @Test
+    @KnownIssue(name = "night-keeps-outdated-result", failsWith = "The old result is kept")
+    void aResultOfAnotherUdfIsNotKept() {
+        session.udf().register("fee", (UDF0<Integer>) () -> 1, DataTypes.IntegerType);
+        assertEquals("", errorOf("SELECT fee() AS n"));
+        session.udf().register("fee", (UDF0<Integer>) () -> 2, DataTypes.IntegerType);
+        assertEquals(2, session.sql("SELECT fee()").first().getInt(0));
+        assertEquals("OUTPUT_EXISTS", errorOf("SELECT fee() AS n"), "The old result is kept");
     }
 
     @Test
