@@ -22,3 +22,6 @@ On a real cluster it also believed the free room that DataNodes report, although
 
 **Limits.** One analyst can still use up the other analysts' room. A single machine's disk can fill while the others have room. A disk so small that a few seconds of writing pass the reserve can be full for a moment.
 A stopped DataFrame write leaves its empty folder, as in Spark.
+
+**Still open.** The first of those limits is the known issue `analyst-takes-all-room`. In `test_one_analyst_leaves_room_for_another`, one analyst saves notes until she is refused, and another, who has saved a few bytes, is then refused too.
+No fix was tried. It needs a count of each analyst's bytes, and a rule for their shares.

@@ -14,6 +14,7 @@ from pyspark.errors import PySparkException
 from pyspark.sql import SparkSession
 
 from conftest import ADMIN_TOKEN, SecureGateway, running
+from known_issue import known_issue
 
 RESERVE_MIB, SPARE_MIB = 1024, 16
 ENDLESS = "SELECT sha2(string(id), 512) AS text FROM range(0, 1000000000, 1, 2)"
@@ -154,6 +155,29 @@ def test_an_overwrite_that_reaches_the_reserve_keeps_the_previous_result(cramped
     await_room(ann, True)
     ann.range(9).write.mode("overwrite").parquet(frame)
     assert ann.read.parquet(frame).count() == 9
+
+
+def saves(spark: SparkSession, name: str, text: str) -> bool:
+    try:
+        spark.sql("CALL save(:name, :text)", {"name": name, "text": text})
+    except PySparkException as refusal:
+        if "DISK_FULL" not in str(refusal):
+            raise
+        return False
+    return True
+
+
+@known_issue("analyst-takes-all-room", fails_with="no room is left for another analyst")
+def test_one_analyst_leaves_room_for_another(cramped: CrampedGateway) -> None:
+    # The gateway keeps the session, since PySpark can deadlock if one is left to the garbage collector.
+    cramped.bob = cramped.connect(cramped.admin.sql("CALL add_user('bob')").first().token)
+    await_room(cramped.bob, True)
+    try:
+        assert not all(saves(cramped.ann, f"hoard/{n}", "x" * (1 << 19)) for n in range(RESERVE_MIB))
+        assert saves(cramped.bob, "small", "text"), "no room is left for another analyst"
+    finally:
+        shutil.rmtree(cramped.store / "results/ann/hoard")
+        await_room(cramped.ann, True)
 
 
 def test_a_quarantined_change_still_reports_a_key_that_is_saved(cramped: CrampedGateway) -> None:
