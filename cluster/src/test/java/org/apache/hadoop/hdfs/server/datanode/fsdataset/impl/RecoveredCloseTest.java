@@ -97,6 +97,29 @@ class RecoveredCloseTest {
         assertThrows(IOException.class, out::close);
     }
 
+    /** The file has two blocks of data and one of parity. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyFinishedBlockOfAnErasureCodedFileIsSynced(boolean oneCloseFails) throws IOException {
+        hdfs.enableErasureCodingPolicy("XOR-2-1-1024k");
+        hdfs.setErasureCodingPolicy(disk.root(), "XOR-2-1-1024k");
+        List<WatchedDataset> disks = datanodes.stream()
+                .map(datanode -> (WatchedDataset) datanode.getFSDataset())
+                .toList();
+        try (OutputStream plain = hdfs.getClient().create("/plain", false)) {
+            plain.write(bytes);
+        }
+        disks.forEach(storage -> assertEquals(Set.of(), storage.syncedStamps, "HDFS syncs nothing by itself"));
+
+        disks.get(0).failsToClose = oneCloseFails;
+        disk.write("file", bytes);
+        LocatedBlock group = hdfs.getClient().getLocatedBlocks("/file", 0).get(0);
+        assertTrue(group.isStriped());
+        Set<Long> stamp = Set.of(group.getBlock().getGenerationStamp());
+        disks.forEach(storage -> assertEquals(storage.failsToClose ? Set.of() : stamp, storage.syncedStamps));
+        assertArrayEquals(bytes, disk.read("file"));
+    }
+
     /** Once every DataNode has all of a block's bytes, the next packet is the one that closes it. */
     private void breakCloses(int count, int blockBytes) {
         DataNodeFaultInjector.set(new DataNodeFaultInjector() {
@@ -131,6 +154,7 @@ class RecoveredCloseTest {
     /** HDFS's own storage. A copy's last sync is that of its folder, and no two blocks have the same stamp. */
     static final class WatchedDataset extends FsDatasetImpl {
         final Set<Long> syncedStamps = ConcurrentHashMap.newKeySet();
+        volatile boolean failsToClose;
 
         WatchedDataset(DataNode datanode, DataStorage storage, Configuration settings) throws IOException {
             super(datanode, storage, settings);
@@ -138,6 +162,9 @@ class RecoveredCloseTest {
 
         @Override
         public void finalizeBlock(ExtendedBlock block, boolean syncsFolder) throws IOException {
+            if (failsToClose) {
+                throw new IOException("This DataNode hangs up");
+            }
             super.finalizeBlock(block, syncsFolder);
             if (syncsFolder) {
                 syncedStamps.add(block.getGenerationStamp());
