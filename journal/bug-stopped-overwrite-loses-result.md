@@ -12,4 +12,8 @@
 
 **Cost.** An overwrite needs room for both results. It lists the folder twice and deletes its entries one by one, which was not measured.
 
-**Limits.** A crash while it publishes still leaves part of a result. An overwrite of a static partition, or of a single file, deletes at the start.
+**Still open.** `UnfinishedOverwritesTest` shows two known issues, which a review of the documents found unlisted. No fix was tried for either. [Static partitions](bug-failed-overwrite-loses-partition.md) are mended.
+
+- `crashed-write-leaves-part`: just after the first of two files has been moved, the folder has 50 of the 100 new rows, none of the old ones, and no `_SUCCESS`.
+  Swapping whole folders would take two renames, with no result between them, and would not serve an append.
+- `failed-overwrite-loses-file`: a single file is deleted at the start, since the write's staging folder lies below that very path.

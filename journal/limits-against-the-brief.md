@@ -38,6 +38,7 @@ The form for a cluster without security was not run.
 ## Limits that are bugs
 
 The documents or the journal admitted these at `174657d2`, and the known issues did not have them. No failed attempt at a fix is recorded for any. Only the first was reproduced for this review.
+Since then, the static partition has been [mended](bug-failed-overwrite-loses-partition.md), and erasure-coded files have proved to be [synced](erasure-coded-files.md). [Routers](bug-router-hides-failover.md) have an entry, and the others' entries name their known issues.
 
 | Limit | Admitted in |
 |---|---|

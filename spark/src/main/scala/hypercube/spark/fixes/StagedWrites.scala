@@ -27,6 +27,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
 
   private var replacesAll = false
+  @transient private var replacedPartitions = List.empty[Path]
   private val wantsWholeFolder = !replacesPartitions && StagedWrites.createsOrOverwrites(path)
 
   private def ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
@@ -47,6 +48,9 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
       replacesAll = true
       delete(files, children(files).filter(isStaging))
       true
+    } else if (isBelow(files.makeQualified(new Path(path)), target)) {
+      replacedPartitions ::= target
+      true
     } else super.deleteWithJob(files, target, recursive)
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
@@ -59,6 +63,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val announcement = new Path(ownFolder, StagedWrites.Committing)
     if (!files.mkdirs(announcement)) throw new IOException(s"$announcement cannot be created.")
     if (replacesAll || wantsWholeFolder) makeWay(files)
+    delete(files, replacedPartitions)
     super.commitJob(job, tasks)
     val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
     // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
@@ -107,6 +112,9 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     catch { case _: FileNotFoundException => Nil }
 
   private def children(files: FileSystem): Seq[Path] = files.listStatus(new Path(path)).map(_.getPath).toSeq
+
+  private def isBelow(folder: Path, target: Path): Boolean =
+    Option(target.getParent).exists(parent => parent == folder || isBelow(folder, parent))
 
   private def isStaging(child: Path): Boolean =
     child.getName.startsWith(FileCommitProtocol.getStagingDir(path, "").getName)
