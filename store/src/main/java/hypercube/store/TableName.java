@@ -18,6 +18,15 @@ public record TableName(Optional<String> owner, String table) {
         return new TableName(dot < 0 ? Optional.empty() : Optional.of(name.substring(0, dot)), name.substring(dot + 1));
     }
 
+    /** A name as an operator writes it. An analyst who has the default schema's name has it twice. */
+    public static TableName written(String name) {
+        TableName parsed = parse(name);
+        Optional<String> owner = parsed.owner()
+                .filter(schema -> !schema.equals(DEFAULT_SCHEMA))
+                .map(schema -> schema.equals(DEFAULT_SCHEMA + "." + DEFAULT_SCHEMA) ? DEFAULT_SCHEMA : schema);
+        return new TableName(owner, parsed.table());
+    }
+
     /** The table's part as it is stored, or else a refusal. */
     public static String valid(String table) {
         if (!table.matches("[\\p{L}\\p{N}_-]{1,128}")) {

@@ -204,7 +204,7 @@ final class ChangeProcedures {
         refuseIfPinned(call);
         long version = call.need("version", Long.class);
         Optional<TableName> table =
-                call.find("name", String.class).map(name -> TableName.parse(name.toLowerCase(Locale.ROOT)));
+                call.find("name", String.class).map(name -> TableName.written(name.toLowerCase(Locale.ROOT)));
         Store store = VersionCatalog.of(call.session()).store();
         return publishing(
                 call,

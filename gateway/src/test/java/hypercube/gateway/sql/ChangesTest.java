@@ -360,6 +360,13 @@ class ChangesTest {
     }
 
     @Test
+    void aRollbackMayNameEverybodysSchema() {
+        rows("DELETE FROM t");
+        rows("CALL rollback(%d, name => 'public.t')".formatted(first + 2));
+        assertEquals("[12]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
     void aViewLastsAndIsFixedWithItsVersion() throws Exception {
         long made = version(
                 "CREATE OR REPLACE VIEW late (n) AS WITH l AS (SELECT * FROM t WHERE day = 2) SELECT id FROM l -- the end");
