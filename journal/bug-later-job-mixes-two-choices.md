@@ -16,3 +16,6 @@ Refusing to compute the partition at all, as for a cached DataFrame, would also 
 **Cost.** Such a job fails after a double loss, also where the difference would have done no harm, as in the last digits of a partial sum.
 
 **Not covered.** By reading, another action on the same plan, run between two jobs of an iterator, may still replace the lost output unnoticed. A shuffle that a program adds to an RDD is left as in Spark.
+
+**A cost that an independent tester found.** PySpark broadcasts a function of over 1 MB, and a job with such a function is taken for a split. Over `join.limit(n).rdd` it now fails after one loss, in 3 of 3 runs.
+The fix stays, since a real split with such a function would otherwise overlap in silence.

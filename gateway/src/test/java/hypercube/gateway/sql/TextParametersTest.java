@@ -359,6 +359,13 @@ class TextParametersTest {
         assertDoesNotThrow(() -> column("SELECT " + call));
     }
 
+    @Test
+    @KnownIssue(name = "text-loses-time-beside-date", failsWith = "The time of day is dropped")
+    void aParameterKeepsItsTimeOfDayBesideADate() {
+        session.conf().set(SessionSettingsGuard.PARAMETER + "at", "2026-03-10 12:00:00");
+        assertEquals("false", column("SELECT DATE '2026-03-10' >= :at"), "The time of day is dropped");
+    }
+
     private String column(String sql) {
         return session.sql(sql).collectAsList().stream()
                 .map(row -> "" + row.get(0))
