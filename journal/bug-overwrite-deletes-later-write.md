@@ -11,5 +11,6 @@ And the later overwrite stopped the earlier one, saw the folder change as that o
 **Fix.** `StagedWrites` lists every file before its check, and deletes only those. It removes a folder only if it is empty, and follows no link. It gives way only if something has appeared.
 
 **Test.** `RepeatedWritesTest.anAppendWhileAnOverwriteDeletesKeepsAllItsRows` and `anOverwriteDoesNotGiveWayToOneThatOnlyDeletes`.
+`anOverwriteFollowsNoLink` caught the first attempt, which trusted Hadoop's `getFileLinkStatus` and so emptied a linked folder.
 
 **Cost.** An overwrite lists each partition twice, and deletes file by file. That was not timed. An append fails, perhaps with some files published, if a folder that it has just made is removed as empty.

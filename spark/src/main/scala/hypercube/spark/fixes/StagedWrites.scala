@@ -1,6 +1,7 @@
 package hypercube.spark.fixes
 
 import java.io.{FileNotFoundException, IOException}
+import java.nio.file.{Files, Paths}
 
 import scala.util.Try
 
@@ -101,11 +102,15 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     unlessGone(files.listStatus(folder).toSeq).filterNot(entry => isStaging(entry.getPath)).flatMap { listed =>
       unlessGone {
         if (!listed.isDirectory) Seq(listed)
-        else if (files.getFileLinkStatus(listed.getPath).isSymlink)
+        else if (isLink(listed.getPath))
           Seq(new FileStatus(0, false, 0, 0, 0, listed.getPath))
         else contents(files, listed.getPath) :+ listed
       }
     }
+
+  /** Only a local disk has links, and Hadoop does not report them for a path with a scheme. */
+  private def isLink(entry: Path): Boolean =
+    entry.toUri.getScheme == "file" && Files.isSymbolicLink(Paths.get(entry.toUri.getPath))
 
   private def unlessGone(entries: => Seq[FileStatus]): Seq[FileStatus] =
     try entries
