@@ -8,8 +8,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 
 - [A cancelled task left a spill on the disk for good](bug-abandoned-spills.md)
 - [`accept-loss` gave up the only image of the file tree](bug-accept-loss-gives-up-the-only-image.md)
+- [An accepted loss brings back files without their data](bug-accepted-loss-revives-empty-files.md)
 - [After `accept-loss` the NameNode could stay in safe mode for ever](bug-accepted-loss-stays-in-safe-mode.md)
 - [A machine that was cut off used up the retry budget with other executors' outputs](bug-accusation-with-small-cells.md)
+- [A detached night of `admin` outlived the replacement of its token](bug-admins-night-outlives-its-token.md)
 - [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
 - [An analyst could fill the store, and so stop the day's load](bug-analyst-fills-store.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
@@ -17,6 +19,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [Two analysts' tasks declined each other's slots for eight minutes](bug-analysts-swap-no-slots.md)
 - [An append stored the account 0042 as 42](bug-append-drops-leading-zeros.md)
+- [`UPDATE ... SET m = coalesce(m, r)` was refused](bug-assigned-choice-refused.md)
 - [A loss of power could erase the record of queries that ran](bug-audit-log-not-synced.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
 - [`backup` copied damage, and `restore` reported a restore that it had not made](bug-backup-and-restore-pass-over-damage.md)
@@ -51,6 +54,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A single cell joined on the wrong column of a window](bug-cell-reads-wrong-column.md)
 - [One loss could exhaust a single cell whose second fetch was still under way](bug-cell-started-beside-its-fetch.md)
 - [The command line refused `WITH ... INSERT`](bug-change-after-with-refused.md)
+- [A DELETE or UPDATE shuffles two or three times its first estimate](bug-change-outgrows-first-estimate.md)
 - [Two lost executors mixed two versions of a shuffle](bug-changed-map-output-overlooked.md)
 - [A join lost rows if a Java function gave another key each time](bug-changing-function-is-believed.md)
 - [Two changing queries could be taken for equal](bug-changing-queries-taken-for-equal.md)
@@ -63,6 +67,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
 - [A colon in a result's name failed its query at a URL](bug-colon-in-result-name.md)
 - [A comment became a part of a variable](bug-comment-becomes-part-of-variable.md)
+- [A comment before `SINCE VERSION` or `EXPLAIN ANALYZE` was a syntax error](bug-comment-hides-our-clauses.md)
 - [The common type of a long decimal dropped digits](bug-common-type-drops-digits.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
 - [A table with a computed name could declare CHAR and VARCHAR columns](bug-computed-name-allows-char.md)
@@ -71,6 +76,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A constant was taken for the key of a grouping](bug-constant-taken-for-a-key.md)
 - [A constant that came through an equality escaped the bounds](bug-constant-through-an-equality.md)
 - [Two kinds of constant escaped the bounds, and crashed a gateway](bug-constants-escape-the-bounds.md)
+- [With `TERM=dumb`, Ctrl-C closed the shell's session](bug-control-c-closes-dumb-shell.md)
 - [A node did not notice that the cluster file had changed the coordinators](bug-coordinators-change-unnoticed.md)
 - [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](bug-correlated-limit-judged-before-simplifying.md)
 - [Five forms of correlated subquery ended in INTERNAL_ERROR](bug-correlated-subqueries-fail-internally.md)
@@ -121,6 +127,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A date parameter in October 1582 changed](bug-date-parameter-changes.md)
 - [A gateway that died in a backup left its copy for ever](bug-dead-backup-leaves-its-copy.md)
 - [A query whose retry budget was spent started tasks for ever](bug-declined-tasks-spin.md)
+- [An analyst's DELETEs could use up the store's reserve](bug-deletes-use-up-the-reserve.md)
+- [A night kept the result of another version of a Delta table](bug-delta-version-not-compared.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](bug-deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
@@ -143,6 +151,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [EXPLAIN ANALYZE with a parameter was a syntax error](bug-explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](bug-explain-carries-out-statement.md)
 - [`explain` left out the blocks that run as probes](bug-explain-omits-probed-blocks.md)
+- [A failed overwrite of a static partition lost its previous rows](bug-failed-overwrite-loses-partition.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](bug-failed-pass-fetches-again.md)
 - [After a failover, a half-written copy was never replaced](bug-failover-forgets-a-copy.md)
 - [After a failover, a result held the files of two runs](bug-failover-mixes-two-runs.md)
@@ -182,14 +191,17 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](bug-hdfs-believes-strangers.md)
 - [A secure cluster's HDFS sent its passwords, and all rows, in the clear](bug-hdfs-password-in-the-clear.md)
 - [A heap that had room could be reported as full](bug-heap-with-room-looks-full.md)
+- [`--help` gave exit code 4 only to loads and changes](bug-help-narrows-exit-code-4.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
+- [A resumed night lost the pin of an Iceberg table that is read by its path](bug-iceberg-path-loses-pin.md)
 - [A NULL index read the last element through IDENTIFIER](bug-identifier-call-reads-last-element.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
 - [IN (subquery) was false where it should be NULL](bug-in-subquery-loses-null.md)
 - [A night did not pin an incremental read of Iceberg](bug-incremental-read-not-pinned.md)
 - [One flipped bit in an input's footer loaded the wrong number of rows](bug-input-footer-miscounts-rows.md)
 - [A secure cluster's own traffic was not encrypted](bug-internal-traffic-in-the-clear.md)
+- [JDBC's `executeUpdate` throws after its change is saved](bug-jdbc-update-throws-after-saving.md)
 - [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
@@ -201,8 +213,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One large partition filled a gateway's heap before it was counted](bug-large-partition-fills-gateway.md)
 - [Iceberg's readers misread old rows after a decimal's scale had grown](bug-larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
+- [`toLocalIterator` and a cached RDD mixed two choices after two executors were lost](bug-later-job-mixes-two-choices.md)
 - [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
 - [Nobody replaced a frozen gateway while the leading master's supervisor was frozen](bug-leading-master-without-supervisor.md)
+- [`least` and `greatest` ordered numeric parameters as text](bug-least-orders-parameters-as-text.md)
 - [The check of the ledger measured while an executor was joining](bug-ledger-test-met-a-late-executor.md)
 - [Changing a limit at one gateway brought back a token that was revoked at another](bug-limit-revives-a-token.md)
 - [A database that changed between two readings lost a join's rows](bug-live-source-read-twice.md)
@@ -240,10 +254,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A table's name could not have the time in it](bug-name-with-the-time-in-it.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
 - [An outer join on a range lost and doubled rows, without a fault](bug-nested-loop-chooses-twice.md)
+- [A nested loop's second reading was in neither the estimate nor the report](bug-nested-loop-outside-estimate.md)
 - [An acknowledged NULL inside a struct became 0](bug-nested-not-null.md)
 - [A correlated subquery confused spellings within nested values](bug-nested-outer-spellings.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
+- [A restart ended an analyst's detached night with `BAD_CREDENTIALS`](bug-night-given-up-before-users-are-read.md)
 - [A night gave up while the gateway was busy with the night's own queries](bug-night-gives-up-behind-own-queries.md)
 - [A single task's hash join ran out of memory, and raised errors on rows that it dropped](bug-night-hash-join-out-of-memory.md)
 - [A night passed over an analyst's link that led nowhere](bug-night-ignored-a-broken-link.md)
@@ -278,6 +294,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A test's oracle failed if one stage ended before another](bug-oracle-depends-on-stage-order.md)
 - [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](bug-ordered-listagg-fails.md)
 - [A night that ran out of memory said that it was interrupted](bug-out-of-memory-says-interrupted.md)
+- [An overwrite deleted part of a confirmed append, and two overwrites could leave nothing](bug-overwrite-deletes-later-write.md)
 - [A site's own Spark lacked the fixes of parameters and variables](bug-own-spark-lacks-parser-fixes.md)
 - [Padding kept a request out of the audit log](bug-padded-request.md)
 - [Spark's pages took up to twice the heap that it counted](bug-pages-take-more-than-counted.md)
@@ -294,6 +311,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
 - [Stored rows waited for a peer that had gone](bug-peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
+- [A pinned session could publish a rollback](bug-pinned-session-rolls-back.md)
 - [Three pins gave other rows than Spark reads](bug-pins-of-other-rows.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [PIVOT ignored collations, and counted an empty cell as NULL](bug-pivot-cells.md)
@@ -309,6 +327,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Loads, statements and the kernel's kills escaped the quarantine](bug-quarantine-has-gaps.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
+- [The parts of an RDD's `randomSplit` overlapped after a LIMIT's rows were lost](bug-random-split-after-a-loss.md)
 - [A remote `randomSplit` of a join lost and repeated rows beside `TIMESTAMP 'now'`](bug-random-split-of-a-parsed-clock.md)
 - [`randomSplit` of a join lost and repeated rows beside a column that changes](bug-random-split-of-changing-values.md)
 - [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
@@ -327,6 +346,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A block that was closed by a recovery did not survive a loss of power](bug-recovered-close-is-not-synced.md)
 - [On another site's HDFS, a block that a recovery closed was not synced](bug-recovered-close-on-another-hdfs.md)
 - [One lost executor repeated and lost rows above a recursion or `aes_encrypt`](bug-recursion-and-encryption-lose-rows.md)
+- [A recursion made a DOUBLE of an account number](bug-recursion-rounds-account.md)
 - [A reduced query got a bound in place of its exact estimate](bug-reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](bug-refused-act-takes-effect.md)
@@ -347,6 +367,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A request could spin for ever before it had become a query](bug-request-plans-without-a-limit.md)
 - [A program that read a join's RDD again shuffled its rows again](bug-rereading-outgrows-estimate.md)
 - [A reduced query ran a second time behind its estimate](bug-rerun-outgrows-estimate.md)
+- [A restart just after `accept-loss` could leave the NameNode in safe mode](bug-restart-forgets-accepted-loss.md)
 - [A data file that was put back was not verified again](bug-restored-file-not-verified.md)
 - [A result was deleted as another's drafts](bug-result-deleted-as-drafts.md)
 - [The folders above a result were not synced](bug-result-folders-not-synced.md)
@@ -356,14 +377,18 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A ring's window was an hour off when the clocks changed](bug-ring-window-at-clock-change.md)
 - [`rings()` rounded wide decimals](bug-rings-round-wide-amounts.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
+- [`rollback` took `public.t` for a table of an analyst called `public`](bug-rollback-misreads-public.md)
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](bug-rollup-totals.md)
 - [A rounded choice did not equal itself](bug-rounded-choice-differs-from-itself.md)
+- [Behind a router, a deposed NameNode is believed](bug-router-hides-failover.md)
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
 - [A DELETE overwrote a column in the rows that it kept](bug-row-operation-column-overwritten.md)
 - [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
 - [A load from an HDFS in safe mode failed with "Cannot set times"](bug-safe-mode-refusal-names-no-way-out.md)
+- [The same program could not resume its night](bug-same-program-not-resumed.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
+- [A quarantined backup was refused although its key was saved](bug-saved-backup-is-refused.md)
 - [A repeat of saved work was reported as failed](bug-saved-repeat-is-refused.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](bug-second-copy-outside-estimate.md)
@@ -375,6 +400,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A job over a query's RDD ran the join without the session's settings](bug-settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](bug-shared-choices-break-good-queries.md)
 - [A self-join of text files lost rows](bug-shared-text-scan-drops-rows.md)
+- [Quoted words made the shell repeat an `ALTER VIEW` on another view](bug-shell-alters-namesake-for-quoted-words.md)
 - [A shell that used `EXECUTE` still stops because of another client's view](bug-shell-blamed-for-an-earlier-view.md)
 - [After a failover the shell restored a view's earlier path](bug-shell-failover-restores-old-view.md)
 - [A shell that had renamed a view stopped at a failover](bug-shell-lost-after-a-rename.md)
@@ -383,6 +409,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
 - [A shell stopped at a failover for something that it no longer had](bug-shell-stopped-by-its-past.md)
 - [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
+- [The shell did not take `SINCE VERSION` for a query](bug-shell-takes-since-for-a-change.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
 - [`since` invented a total of outside rows](bug-since-invents-outside-total.md)
 - [`since` gave rows from outside the store as new](bug-since-keeps-outside-rows.md)
@@ -399,10 +426,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sort after the last join was in no estimate](bug-sort-outside-estimate.md)
 - [Sound Parquet files from DuckDB and pyarrow were refused](bug-sound-parquet-refused.md)
 - [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](bug-sparks-unsafe-optimisations.md)
+- [An RDD's `randomSplit` overlapped under a `LIMIT` that was sorted or grouped](bug-split-limit-below-a-sort.md)
 - [A remote query loses a checkpoint that its program has dropped](bug-sql-loses-dropped-checkpoint.md)
 - [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
 - [Stored rows that could be computed again failed their query](bug-stage-not-computed-again.md)
 - [A load into a restored store could not be read](bug-stale-checksum-of-given-up-manifest.md)
+- [A user who may write nowhere believed a leader that lagged behind a standby](bug-standby-is-ahead-of-its-leader.md)
 - [An `UPDATE` or a `MERGE` that named `_version` failed](bug-statement-names-hidden-column.md)
 - [The status suggested formatting a cluster that had data, and misnamed a safe mode](bug-status-gives-wrong-advice.md)
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
@@ -413,6 +442,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
 - [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
+- [A change to a table took one subquery's rows for another's](bug-stored-subqueries-confused.md)
 - [DELETE and UPDATE compared a stored subquery inexactly](bug-stored-subquery-is-rounded.md)
 - [A correlated subquery beside a union failed with "key not found"](bug-subquery-and-union.md)
 - [A join in a single cell's subquery passed the first estimate](bug-subquery-of-a-cell-outgrows-estimate.md)
@@ -429,23 +459,27 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A null-safe comparison with a subquery failed in a join](bug-total-taken-for-a-join-key.md)
 - [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
 - [A transposed view mixed two versions](bug-transposed-view-mixes-versions.md)
+- [A copy with a truncated `.meta` file counted as good until it was read](bug-truncated-checksums-count.md)
 - [A truncated block file was never replaced, and the cluster was called whole](bug-truncated-copy-counts.md)
 - [With three storage machines, a block with two damaged copies is never mended](bug-two-damaged-copies-stay.md)
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
 - [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
+- [A night took two listings of one folder for one](bug-two-listings-one-pin.md)
 - [A night that ended released the version of another night](bug-two-nights-share-a-pin.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
 - [Two overwrites at once left an empty folder](bug-two-overwrites-leave-nothing.md)
 - [A join mixed two readings of an RDD, and lost rows](bug-two-readings-of-an-rdd.md)
 - [Two outdated copies with different stamps were not both replaced](bug-two-stamps-never-mended.md)
 - [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
+- [Two writes of one folder both succeeded, and left both results](bug-two-writes-keep-both.md)
 - [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
 - [A copy was marked as damaged because its DataNode did not answer](bug-unread-copy-marked-as-damaged.md)
 - [A query that was not reduced got a bound in place of its exact estimate](bug-unreduced-query-gets-a-bound.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [A query with an unset variable was published as having no hits](bug-unset-variable-finds-nothing.md)
+- [An UPDATE could lose one row and double another if its subquery chose among spellings](bug-update-chooses-two-spellings.md)
 - [An UPDATE lost and doubled rows when its subquery was computed twice](bug-update-reads-two-attempts.md)
 - [An upgraded node restarted on the old build](bug-upgrade-keeps-old-build.md)
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
@@ -455,6 +489,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A variable's value hid the rest of its line](bug-variable-begins-a-comment.md)
 - [The value of a variable escaped from a comment](bug-variable-escapes-from-comment.md)
 - [The variance of huge values was NaN](bug-variance-overflows-to-nan.md)
+- [Some variants are read unchecked](bug-variant-read-unchecked.md)
 - [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
 - [A chain of computed columns took exponential time](bug-vector-columns-computed-again.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
@@ -509,6 +544,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Leaving joins to Spark](doing-no-harm.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Equal queries run once](equal-queries.md)
+- [An erasure-coded file is synced after all](erasure-coded-files.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
 - [One round for many queries](families.md)
 - [The faults on a secure cluster](faults-on-a-secure-cluster.md)
@@ -535,6 +571,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
 - [Layered SQL](layered-sql.md)
 - [Layout at load: the encoding pays, and sorting does not](layout.md)
+- [Where the documents promised less than the brief](limits-against-the-brief.md)
 - [Load versions: one rename, and nothing else, publishes](load-versions.md)
 - [Planning and running a long round](long-rounds.md)
 - [What a night pays for losing its gateway](losing-a-gateway.md)

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +62,16 @@ class UserRegistryTest {
     void storedWorkOfAdminNeedsThePresentToken() {
         there.requireSubmitter("admin", RequestToken.of("secret"));
         assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("admin", "old"));
+    }
+
+    @Test
+    @KnownIssue(name = "unreadable-user-locks-out-all", failsWith = "One user's file")
+    void aDamagedFileLocksOutOnlyItsUser(@TempDir Path folder) throws IOException {
+        var users = new UserRegistry(new org.apache.hadoop.fs.Path(folder.toUri()), "secret");
+        String own = users.add(ann(4, 100));
+        Files.writeString(folder.resolve("cy"), "{");
+        assertDoesNotThrow(users::refresh, "One user's file");
+        assertEquals(ann(4, 100), users.authenticate(own));
     }
 
     private ErrorCode refusalOf(String user, String storedToken) {
