@@ -328,6 +328,75 @@ class TextAndDecimalsTest {
         assertTrue(plan.matches("(?s)Filter \\(id#\\d+L = 1\\).*"), plan);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT f::DECIMAL(38), d, d = f, count(*) FROM wide WHERE id = 1 GROUP BY ALL;   [[1,1,false,1]]
+            SELECT min(id) FROM wide GROUP BY d, f::DECIMAL(38), d = f HAVING d = f;         [[0]]
+            SELECT text = 12345678901234567890 FROM t WHERE id < 2 GROUP BY text::DOUBLE, 1; [[false], [true]]
+            SELECT map(1BD, 7)[f] FROM wide WHERE id = 1 GROUP BY f::DECIMAL(1), 1;          [[null]]
+            SELECT coalesce(f, d) = d FROM wide WHERE id = 1 GROUP BY d, coalesce(f::DECIMAL(38), d), 1; [[false]]
+            """)
+    void aGroupingKeyIsNotRoundedByAnothersCast(String sql, String expected) {
+        assertEquals(expected, rows(sql), sql);
+    }
+
+    @Test
+    void aGroupingKeyIsCheckedDespiteAnothersCast() {
+        aValueThatTheCommonTypeWouldChangeIsRefused("SELECT coalesce(f, d) FROM wide GROUP BY d, f::DECIMAL(38), 1");
+    }
+
+    @Test
+    void aGroupingKeysTextIsNotCutByAnothersCast() {
+        assertEquals(
+                "[[1,false], [1,true]]",
+                rowsWithoutAnsi("SELECT s::INT, s = 1 FROM VALUES ('1'), ('1.4') v(s) GROUP BY 1, 2 ORDER BY 2"));
+    }
+
+    @Test
+    void aRandomTextIsComputedOnce() {
+        String sql = "SELECT count(*) FROM range(0, 1000, 1, 1) WHERE if(rand(7) < 0.5, '1', 'x') = %s";
+        assertEquals(rowsWithoutAnsi(sql.formatted("'1'")), rowsWithoutAnsi(sql.formatted("1")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            '2.0' IN (1, 2)
+            2 IN (SELECT s FROM VALUES ('2.0') v(s))
+            '3000000000' > 1
+            """)
+    @KnownIssue(name = "text-against-integer-without-ansi", failsWith = "as numbers")
+    void aTextAndAnIntegerAreComparedAsNumbers(String condition) {
+        assertEquals("[[true]]", rowsWithoutAnsi("SELECT " + condition), "as numbers");
+    }
+
+    @Test
+    @KnownIssue(name = "lone-point-is-not-zero", failsWith = "as its cast")
+    void aLonePointComparesAsItsCastDoes() {
+        assertEquals("[[true,true]]", rowsWithoutAnsi("SELECT int('.') = 0, '.' = 0"), "as its cast");
+    }
+
+    @Test
+    @KnownIssue(name = "grouped-cast-hides-operand", failsWith = "MISSING_AGGREGATION")
+    void aWholeTextIsComparedUnderAGroupingByItsCast() {
+        assertDoesNotThrow(() -> rowsWithoutAnsi("SELECT w > 1 FROM VALUES ('1'), ('2') v(w) GROUP BY w::INT"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT if(id > 1, d::DECIMAL(38, 2), greatest(f * 0.913, 0.005) + f) FROM wide
+            SELECT 1::DECIMAL(38, 2) UNION ALL SELECT sum(if(id > 0, f * 0.913, f + 0.001)) - sum(f) FROM wide
+            """)
+    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "would be rounded to")
+    void aProductChosenAgainstAFinerValueIsRounded(String sql) {
+        keepingDigitsFailsNoGoodQuery(sql);
+    }
+
+    private static String rowsWithoutAnsi(String sql) {
+        var session = LocalSpark.mendedSession(mended);
+        session.conf().set("spark.sql.ansi.enabled", false);
+        return session.sql(sql).collectAsList().toString();
+    }
+
     private static String rows(String sql) {
         return mended.sql(sql + " ORDER BY 1").collectAsList().toString();
     }

@@ -214,9 +214,10 @@ private object ExactComparisons {
       }
   }
 
-  /** A text that Spark reads as NULL stays NULL. */
+  /** A text that Spark reads as NULL stays NULL. A random text may be computed only once, so its number alone decides. */
   private def uncutKey(operand: Expression): Expression =
     if (!cutsText(operand)) NumberKey(operand)
+    else if (!operand.deterministic) NumberKey(ImplicitCast.operandOf(operand))
     else If(IsNull(operand), Literal(null, StringType), NumberKey(ImplicitCast.operandOf(operand)))
 
   private def isFractional(dataType: DataType): Boolean = dataType.isInstanceOf[DecimalType] || dataType == DoubleType

@@ -64,9 +64,12 @@ private object KeepDigitsOfDecimals extends Rule[LogicalPlan] {
 
   /** The grouping keys that cannot be computed from the others. Only these must stay whole in an aggregate's results. */
   private def indispensable(keys: Seq[Expression]): Seq[Expression] = {
+    // Spark's equality takes an implicit cast for a written one, which has another value.
+    def isKey(part: Expression): Boolean = keys.exists(_.semanticEquals(part)) &&
+      (ImplicitCast.operandOf(part) eq part) && !part.exists(coercedOperands(_).nonEmpty)
     def isComputable(value: Expression): Boolean = value match {
       case _: LeafExpression | _: SubqueryExpression => value.foldable
-      case _ => value.children.forall(part => keys.exists(_.semanticEquals(part)) || isComputable(part))
+      case _ => value.children.forall(part => isKey(part) || isComputable(part))
     }
     keys.filterNot(isComputable)
   }
