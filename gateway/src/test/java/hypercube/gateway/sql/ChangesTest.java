@@ -158,6 +158,13 @@ class ChangesTest {
     }
 
     @Test
+    void aFilterStillGuardsADistinctSubqueryWithoutSpellings() {
+        rows(
+                "DELETE FROM t WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT id AS k, 12 DIV id AS z FROM range(3)) WHERE k <> 0 AND z = t.id)");
+        assertEquals("[11]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
     void aCorrelatedSubqueryMayNotChooseAmongSpellings() {
         String update =
                 "UPDATE t SET day = 9 WHERE id = (SELECT ascii(min(u.note COLLATE %s)) FROM t u WHERE u.day = t.day)";

@@ -32,6 +32,7 @@ import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.hypercube.ReplicatedCheckpoint;
+import org.apache.spark.sql.util.SchemaUtils;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
@@ -42,16 +43,11 @@ import scala.runtime.BoxedUnit;
  * differently, rows would be lost or doubled.
  */
 final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
-    private static final List<Class<?>> MAY_CHOOSE = List.of(
-            GlobalLimit.class,
-            Offset.class,
-            Sample.class,
-            Window.class,
-            Aggregate.class,
-            Deduplicate.class,
-            Distinct.class,
-            Intersect.class,
-            Except.class);
+    private static final List<Class<?>> MAY_CHOOSE =
+            List.of(GlobalLimit.class, Offset.class, Sample.class, Window.class, Aggregate.class, Deduplicate.class);
+
+    /** These choose only among texts that a collation makes equal. */
+    private static final List<Class<?>> KEEP_ONE_SPELLING = List.of(Distinct.class, Intersect.class, Except.class);
 
     /** The extension's DerivedValues reads this, since how a decimal is compared depends on how it was computed. */
     private static final TreeNodeTag<LogicalPlan> STORED_FROM = new TreeNodeTag<>("hypercube.storedFrom");
@@ -127,7 +123,9 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     }
 
     static boolean mayChoose(LogicalPlan step) {
-        return MAY_CHOOSE.contains(step.getClass()) || !step.deterministic();
+        return MAY_CHOOSE.contains(step.getClass())
+                || !step.deterministic()
+                || KEEP_ONE_SPELLING.contains(step.getClass()) && SchemaUtils.hasNonUTF8BinaryCollation(step.schema());
     }
 
     private static boolean standsAlone(LogicalPlan plan, List<LogicalPlan> steps) {
