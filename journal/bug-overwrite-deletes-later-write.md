@@ -12,5 +12,7 @@ And the later overwrite stopped the earlier one, saw the folder change as that o
 
 **Test.** `RepeatedWritesTest.anAppendWhileAnOverwriteDeletesKeepsAllItsRows` and `anOverwriteDoesNotGiveWayToOneThatOnlyDeletes`.
 `anOverwriteFollowsNoLink` caught the first attempt, which trusted Hadoop's `getFileLinkStatus` and so emptied a linked folder.
+Another independent tester found that a local name with a colon broke off the deletion, and that an orphaned `.crc` file kept its folder. So it goes below Hadoop's checksums, as `anOverwriteDeletesLocalFilesThatHaveNoChecksumOrAreOne` shows.
+Their 33 races on HDFS left no empty folder and no partial append.
 
 **Cost.** An overwrite lists each partition twice, and deletes file by file. That was not timed. An append fails, perhaps with some files published, if a folder that it has just made is removed as empty.

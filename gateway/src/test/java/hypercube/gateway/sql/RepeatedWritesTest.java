@@ -191,6 +191,16 @@ class RepeatedWritesTest {
         assertEquals(100, spark.read().parquet(elsewhere.toString()).count());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_logs/run-10:00.log", "_spark_metadata/.0.crc"})
+    void anOverwriteDeletesLocalFilesThatHaveNoChecksumOrAreOne(String name) throws IOException {
+        var odd = new File(out, name);
+        FileUtils.touch(odd);
+        twoPartitions(0).mode("overwrite").parquet(out.toString());
+        assertTrue(Files.notExists(odd.getParentFile().toPath()));
+        assertEquals(2, spark.read().parquet(out.toString()).count());
+    }
+
     private static DataFrameWriter<Row> twoPartitions(long firstId) {
         return spark.range(firstId, firstId + 2)
                 .withColumn("part", col("id").mod(2))

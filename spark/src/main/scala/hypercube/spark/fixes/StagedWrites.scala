@@ -5,7 +5,7 @@ import java.nio.file.{Files, Paths}
 
 import scala.util.Try
 
-import org.apache.hadoop.fs.{FileStatus, FileSystem, Path}
+import org.apache.hadoop.fs.{ChecksumFileSystem, FileStatus, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
@@ -63,7 +63,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
       throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
     val announcement = new Path(ownFolder, StagedWrites.Committing)
     if (!files.mkdirs(announcement)) throw new IOException(s"$announcement cannot be created.")
-    if (replacesAll || wantsWholeFolder) makeWay(files)
+    if (replacesAll || wantsWholeFolder) makeWay(withoutChecksums(files))
     delete(files, replacedPartitions)
     super.commitJob(job, tasks)
     val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
@@ -95,6 +95,12 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val (folders, plain) = published.partition(_.isDirectory)
     delete(files, plain.map(_.getPath))
     folders.foreach(folder => Try(files.delete(folder.getPath, false)))
+  }
+
+  /** Hadoop's local file system hides its `.crc` files, and cannot delete a single file whose name has a colon. */
+  private def withoutChecksums(files: FileSystem): FileSystem = files match {
+    case checked: ChecksumFileSystem => checked.getRawFileSystem
+    case _ => files
   }
 
   /** All that is not staged, with each folder after what it holds. A link counts as a file, and is not followed. */
