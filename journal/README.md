@@ -520,6 +520,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [What a reduced query promises before its first pass](ceilings.md)
 - [Chance failures](chance-failures.md)
 - [Changing tables](changing-tables.md)
+- [The check after the bug round](check-after-the-bug-round.md)
 - [The check of changes, stages and shards](check-of-changes-and-shards.md)
 - [A record of power losses, backups and drains](check-of-power-losses-and-backups.md)
 - [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
