@@ -6,8 +6,5 @@
 
 **Cause.** JLine's dumb terminal installs no handler for the process's signals, so the JVM began to shut down.
 
-**Fix.** At such a terminal the shell installs the handler itself.
-
-**Test.** `DumbTerminalTest`.
-
-**Cost.** Ctrl-C at the prompt no longer ends such a shell. Ctrl-D does, as at other terminals.
+**A fix that was undone.** The shell installed the handler itself. Another independent tester found that Ctrl-C then left an unfinished statement in the reader, so an abandoned `DELETE` ran with the next semicolon.
+That is worse than the bug, which stays open and has no test. Raising the signal through the terminal has not been tried.

@@ -16,8 +16,6 @@ import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
-import org.jline.terminal.impl.DumbTerminal;
-import org.jline.utils.Signals;
 
 /** Reads statements from a person or from a script, and hands them to a {@link ShellInterpreter}. */
 public record Shell(ShellInterpreter interpreter, FailoverSession gateways, ProgressLine progress) {
@@ -67,7 +65,8 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
 
     /** A failure is shown, and the person goes on. */
     public void talk() throws IOException {
-        try (var terminal = openTerminal(interpreter::cancel)) {
+        try (var terminal = TerminalBuilder.builder().system(true).build()) {
+            terminal.handle(Terminal.Signal.INT, signal -> interpreter.cancel());
             var names = new NameCompleter(Map.of());
             var reader = LineReaderBuilder.builder()
                     .terminal(terminal)
@@ -85,17 +84,6 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
                 names.refresh(gateways);
             } while (answer(reader));
         }
-    }
-
-    /** The process's terminal, at which Ctrl-C runs the action and does not end the JVM. */
-    static Terminal openTerminal(Runnable onControlC) throws IOException {
-        var terminal = TerminalBuilder.builder().system(true).build();
-        terminal.handle(Terminal.Signal.INT, signal -> onControlC.run());
-        if (terminal instanceof DumbTerminal) {
-            // JLine passes the process's signals only to its other terminals.
-            Signals.register("INT", onControlC);
-        }
-        return terminal;
     }
 
     /** Tells whether to go on. */
