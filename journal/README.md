@@ -182,6 +182,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A coordinator that had been given up stopped the cluster when it returned](bug-given-up-coordinator-returns.md)
 - [Giving up an old manifest broke a live table's statements](bug-given-up-old-manifest.md)
 - [A later block's grid outgrew its query's bound](bug-grid-outgrows-bound.md)
+- [A grouping key was rounded by another key's cast](bug-grouping-key-takes-anothers-cast.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
 - [Half a line of the audit log spoilt the next](bug-half-an-audit-line.md)
@@ -334,6 +335,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [The parts of `randomSplit` overlapped under a LIMIT, and above a stored join](bug-random-split-under-a-limit.md)
+- [A random text was computed twice for one comparison](bug-random-text-computed-twice.md)
 - [A WITH with rand() lost columns that were still read](bug-random-with-loses-columns.md)
 - [A frame of months or days had the wrong rows](bug-range-frame-never-moves-back.md)
 - [A RANGE offset was rounded to the type of the key](bug-range-offset-rounded.md)
@@ -539,6 +541,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Other people's tests](conformance.md)
 - [What a pass costs on 250 machines](cost-of-a-pass.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
+- [What the bug round cost a load and two nights](cost-of-the-bug-round.md)
 - [What the fixes cost the nights](cost-of-the-fixes.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
 - [Bounds from the layout's degrees](degree-bounds.md)

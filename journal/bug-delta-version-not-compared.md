@@ -11,3 +11,5 @@
 **Test.** `ForeignTablesTest.aResultOfAnotherDeltaVersionIsNotKept`.
 
 **Cost.** Two small files in `_pins` for each such view. A night that an earlier build began has no such record, so its first resumption is taken to ask for the same version.
+
+**A cost that another independent tester found.** A night that an earlier build began, with views of several versions of one Delta table, refuses all but one of their results with `OUTPUT_EXISTS` when it resumes.

@@ -14,3 +14,5 @@ and a change would make `day = :at` match nothing. `docs/sql.md` now spells it o
 **Test.** `TextParametersTest.leastAndGreatestOrderByValueWhereTheyMeetANumber`.
 
 **Cost.** A stored view with such a call changes its answer. Quoted numbers in such a call are ordered by value too, if a parameter is in the same comparison.
+
+**Still open.** Another independent tester found that inside `coalesce`, `if`, `cast` or `round` they are still ordered as text. `TextParametersTest.leastOrdersNumbersByValueInsideAnotherCall` shows it.

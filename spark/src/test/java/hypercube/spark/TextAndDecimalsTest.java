@@ -341,6 +341,13 @@ class TextAndDecimalsTest {
     }
 
     @Test
+    @KnownIssue(name = "grouped-choice-is-rounded", failsWith = "It was rounded")
+    void norIsAKeyThatItselfComparesWideDecimals() {
+        String sql = "SELECT d = %1$s FROM wide WHERE id = 1 GROUP BY d, %1$s, CAST(%1$s AS DECIMAL(38))";
+        assertEquals("[[false]]", rows(sql.formatted("if(d <= f, f, 0)")), "It was rounded");
+    }
+
+    @Test
     void aGroupingKeyIsCheckedDespiteAnothersCast() {
         aValueThatTheCommonTypeWouldChangeIsRefused("SELECT coalesce(f, d) FROM wide GROUP BY d, f::DECIMAL(38), 1");
     }

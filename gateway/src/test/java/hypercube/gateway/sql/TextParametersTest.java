@@ -366,6 +366,12 @@ class TextParametersTest {
         assertEquals("false", column("SELECT DATE '2026-03-10' >= :at"), "The time of day is dropped");
     }
 
+    @Test
+    @KnownIssue(name = "least-orders-parameters-as-text", failsWith = "They are ordered as text")
+    void leastOrdersNumbersByValueInsideAnotherCall() {
+        assertEquals("true", column("SELECT CAST(least(:low, :high) AS INT) = :low"), "They are ordered as text");
+    }
+
     private String column(String sql) {
         return session.sql(sql).collectAsList().stream()
                 .map(row -> "" + row.get(0))
