@@ -369,6 +369,8 @@ class TextParametersTest {
     @Test
     @KnownIssue(name = "least-orders-parameters-as-text", failsWith = "They are ordered as text")
     void leastOrdersNumbersByValueInsideAnotherCall() {
+        session.conf().set(SessionSettingsGuard.PARAMETER + "low", "900");
+        session.conf().set(SessionSettingsGuard.PARAMETER + "high", "1000");
         assertEquals("true", column("SELECT CAST(least(:low, :high) AS INT) = :low"), "They are ordered as text");
     }
 
