@@ -8,10 +8,20 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.core.schedule.{QueryLease, Scheduler}
-import hypercube.spark.batch.{BatchExplainer, BatchLookahead, QueryReducer, QueryWeight}
-import hypercube.spark.driver.{DriverRuntime, HypercubeSettings, MeasuredSizes, RowLimit}
-import hypercube.spark.rules.StageChoice
-import hypercube.spark.scope.{QueryScopes, ScopeHandle}
+import hypercube.spark.ledger.RowLimit
+import hypercube.spark.planner.{MeasuredSizes, QueryReducer}
+import hypercube.spark.planner.rules.StageChoice
+import hypercube.spark.query.{
+  BatchExplainer,
+  BatchLookahead,
+  ExpectedQuery,
+  ExplainCube,
+  QueryStats,
+  QueryStatsRegistry,
+  QueryWeight
+}
+import hypercube.spark.runtime.{DriverLivenessProbes, DriverRuntime, HypercubeSettings}
+import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Dataset, SparkSession}

@@ -1,14 +1,46 @@
 package hypercube.spark
 
-import hypercube.spark.batch.QueryReducer
-import hypercube.spark.driver.HypercubeSettings
-import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
-import hypercube.spark.recognise.PlanOptimizerBarriers
+import hypercube.spark.exec.PhysicalPlans
+import hypercube.spark.exec.vector.grouping.{AggregateBelowGroupingSets, HashSortedAggregates}
+import hypercube.spark.exec.vector.pipeline.{PlanPlacedJoins, PlanVectorPipelines}
+import hypercube.spark.logical.PlanOptimizerBarriers
+import hypercube.spark.planner.{PlanCubeJoins, QueryReducer}
+import hypercube.spark.planner.rules.{
+  ChecksumUnrepeatableShuffles,
+  ComputeRandomKeysFirst,
+  CountDistinctFields,
+  FitShufflesToLayout,
+  FuseAggregates,
+  HashBeforeRandomSplit,
+  KeepColumnsOfRandomSplit,
+  KeepKeysOfCorrelations,
+  KeepOrderUnderLimit,
+  KeepShardsInPlace,
+  LiftSharedChoices,
+  MarkCopiedSubplans,
+  MaterializeCopiedSubplans,
+  RecogniseMultiJoins,
+  ReopenSubqueryJoins,
+  RepeatChoicesOfRandomSplit,
+  RunOtherExtensionsFirst,
+  ShareChoicesOverJoin,
+  ShuffleBeforeRereadingChoice,
+  ShuffleBeforeRereadingJoin,
+  SortBeforeRandomValues,
+  SortFewRowsInOneTask,
+  SortLastStageIfSplit
+}
+import hypercube.spark.query.{
+  ChargeBroadcasts,
+  CountOtherRows,
+  ExplainCube,
+  PlanQueryRoots,
+  QueryOwner,
+  QueryStatsRegistry
+}
 import hypercube.spark.rings.SearchFunctions
-import hypercube.spark.rules._
+import hypercube.spark.runtime.HypercubeSettings
 import hypercube.spark.since.{ExpandSince, NarrowByVersions, Since, SkipOldTables}
-import hypercube.spark.vector.grouping.{AggregateBelowGroupingSets, HashSortedAggregates}
-import hypercube.spark.vector.pipeline.{PlanPlacedJoins, PlanVectorPipelines}
 import org.apache.spark.sql
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule

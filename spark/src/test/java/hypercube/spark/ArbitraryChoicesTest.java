@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.recognise.Repeatability;
+import hypercube.spark.logical.Repeatability;
 import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.fail;
 
-import hypercube.spark.batch.ClusterLayout;
-import hypercube.spark.batch.LayoutCache;
+import hypercube.spark.layout.ClusterLayout;
+import hypercube.spark.layout.LayoutCache;
 import org.apache.spark.sql.SparkSession;
 
 /** The layout that a session's batch has chosen. A query of the batch must have been planned. */

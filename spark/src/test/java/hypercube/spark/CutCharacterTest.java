@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.spark.codegen.ExactSubstring;
+import hypercube.spark.runtime.codegen.ExactSubstring;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.spark.scope.PlanningLimit;
+import hypercube.spark.runtime.scope.PlanningLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import hypercube.spark.driver.DriverRuntime;
+import hypercube.spark.runtime.DriverRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.driver.DriverRuntime;
-import hypercube.spark.executor.ExecutorRuntime;
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.ExecutorRuntime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.spark.query.QueryStats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
-import hypercube.spark.batch.SingleCellJoinRdd;
-import hypercube.spark.batch.SurvivorRdd;
-import hypercube.spark.driver.JoinRdd;
-import hypercube.spark.executor.DriverRequest;
-import hypercube.spark.executor.TaskPlace;
+import hypercube.spark.exec.grid.JoinRdd;
+import hypercube.spark.layout.reduction.SingleCellJoinRdd;
+import hypercube.spark.layout.reduction.SurvivorRdd;
+import hypercube.spark.runtime.DriverRequest;
+import hypercube.spark.runtime.TaskPlace;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

@@ -2,6 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.spark.query.QueryStats;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;

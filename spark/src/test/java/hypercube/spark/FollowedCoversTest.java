@@ -9,7 +9,7 @@ import hypercube.core.reduce.CoverSelector;
 import hypercube.core.reduce.CoveringQuery;
 import hypercube.core.reduce.ReductionPlan;
 import hypercube.core.reduce.ReductionResult;
-import hypercube.spark.batch.CoverCache;
+import hypercube.spark.layout.CoverCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

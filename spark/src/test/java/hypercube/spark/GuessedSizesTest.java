@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.tile.ColumnarRows;
-import hypercube.spark.batch.ClusterSize;
-import hypercube.spark.batch.LayoutDesigner;
-import hypercube.spark.batch.QueryReducer$;
-import hypercube.spark.batch.SurvivorScan;
-import hypercube.spark.driver.HypercubeSettings$;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.layout.ClusterSize;
+import hypercube.spark.layout.LayoutDesigner;
+import hypercube.spark.layout.reduction.SurvivorScan;
+import hypercube.spark.planner.QueryReducer$;
+import hypercube.spark.runtime.HypercubeSettings$;
 import java.nio.file.Path;
 import java.util.function.LongPredicate;
 import org.apache.spark.sql.SparkSession;

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.layout.LayoutBuilder;
-import hypercube.spark.batch.LayoutGeneration;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.layout.LayoutGeneration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.recognise.CubeJoin;
+import hypercube.spark.logical.CubeJoin;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.driver.JoinProgress;
-import hypercube.spark.estimate.FetchReason;
-import hypercube.spark.estimate.OtherRows;
+import hypercube.spark.ledger.FetchReason;
+import hypercube.spark.ledger.JoinProgress;
+import hypercube.spark.ledger.OtherRows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import scala.Option;

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.executor.ExecutorRuntime;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.runtime.ExecutorRuntime;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashSet;

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.recognise.Repeatability;
-import hypercube.spark.recognise.SharedSubplan;
+import hypercube.spark.logical.Repeatability;
+import hypercube.spark.logical.SharedSubplan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.query.QueryStats;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;

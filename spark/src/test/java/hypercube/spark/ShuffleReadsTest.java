@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.spark.estimate.ShuffleReads;
+import hypercube.spark.ledger.ShuffleReads;
 import org.junit.jupiter.api.Test;
 
 class ShuffleReadsTest {

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.schedule.RoundDemand;
 import hypercube.core.shuffle.MemoryBudget;
-import hypercube.spark.driver.DriverRuntime;
-import hypercube.spark.executor.ExecutorRuntime;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.ExecutorRuntime;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;

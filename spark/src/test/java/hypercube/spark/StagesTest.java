@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.ScanEstimate;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.spark.recognise.SharedSubplan;
+import hypercube.spark.logical.SharedSubplan;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;

@@ -3,10 +3,10 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import hypercube.spark.exec.vector.pipeline.PlanVectorPipelines;
+import hypercube.spark.exec.vector.pipeline.VectorInputExec;
+import hypercube.spark.exec.vector.pipeline.VectorPipelineExec;
 import hypercube.spark.fixes.SparkFixesExtension;
-import hypercube.spark.vector.pipeline.PlanVectorPipelines;
-import hypercube.spark.vector.pipeline.VectorInputExec;
-import hypercube.spark.vector.pipeline.VectorPipelineExec;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

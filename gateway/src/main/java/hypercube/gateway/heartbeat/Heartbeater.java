@@ -7,7 +7,7 @@ import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
 import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
 import hypercube.gateway.internals.BlockServer;
-import hypercube.spark.executor.RelayedFailure;
+import hypercube.spark.runtime.RelayedFailure;
 import java.io.File;
 import java.util.List;
 import java.util.Map;

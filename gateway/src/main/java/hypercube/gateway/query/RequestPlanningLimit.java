@@ -6,7 +6,7 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.quarantine.QueryFingerprint;
-import hypercube.spark.scope.PlanningLimit;
+import hypercube.spark.runtime.scope.PlanningLimit;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

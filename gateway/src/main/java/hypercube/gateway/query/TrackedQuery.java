@@ -9,7 +9,7 @@ import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.internals.RunningJob;
-import hypercube.spark.QueryStats;
+import hypercube.spark.query.QueryStats;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -11,7 +11,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.internals.CollectJob;
-import hypercube.spark.codegen.PackedRows;
+import hypercube.spark.runtime.codegen.PackedRows;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package hypercube.gateway.result;
 import com.esotericsoftware.kryo.DefaultSerializer;
 import com.esotericsoftware.kryo.serializers.JavaSerializer;
 import hypercube.gateway.internals.CollectJob;
-import hypercube.spark.codegen.PackedRows;
+import hypercube.spark.runtime.codegen.PackedRows;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.StreamSupport;

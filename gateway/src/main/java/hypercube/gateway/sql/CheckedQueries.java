@@ -3,7 +3,7 @@ package hypercube.gateway.sql;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import hypercube.gateway.internals.SparkInternals;
-import hypercube.spark.ExpectedQuery;
+import hypercube.spark.query.ExpectedQuery;
 import hypercube.store.catalog.VersionCatalog;
 import java.time.Duration;
 import java.util.List;

@@ -1,13 +1,13 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.GatewaySetting;
-import hypercube.spark.GroupLimitsExtension;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SafeSettings;
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.fixes.StagedWrites;
 import hypercube.spark.foreign.ForeignTablesExtension;
 import hypercube.spark.limits.GreedyTaskPlugin;
+import hypercube.spark.limits.GroupLimitsExtension;
 import hypercube.spark.limits.ValueLimitsExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;

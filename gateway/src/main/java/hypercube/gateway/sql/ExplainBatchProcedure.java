@@ -14,7 +14,7 @@ import hypercube.gateway.Json;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.spark.Hypercube;
 import hypercube.spark.foreign.ForeignTables;
-import hypercube.spark.scope.PlanningLimit;
+import hypercube.spark.runtime.scope.PlanningLimit;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package hypercube.gateway.sql;
 
-import hypercube.spark.driver.HypercubeSettings;
+import hypercube.spark.runtime.HypercubeSettings;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

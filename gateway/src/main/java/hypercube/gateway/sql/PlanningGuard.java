@@ -4,7 +4,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.ParsedPlanWalker;
 import hypercube.gateway.access.RequestWalker;
-import hypercube.spark.StatementKind;
+import hypercube.spark.query.StatementKind;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate;

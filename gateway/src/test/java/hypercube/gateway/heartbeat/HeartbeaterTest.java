@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.spark.driver.DriverRuntime;
-import hypercube.spark.driver.RequestHandler;
-import hypercube.spark.executor.DriverRequest;
-import hypercube.spark.executor.ExecutorRuntime;
+import hypercube.spark.runtime.DriverRequest;
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.ExecutorRuntime;
+import hypercube.spark.runtime.RequestHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;

@@ -6,7 +6,7 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.access.UserRole;
 import hypercube.gateway.result.ResultFormat;
-import hypercube.spark.driver.HypercubeSettings;
+import hypercube.spark.runtime.HypercubeSettings;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -12,7 +12,7 @@ import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
-import hypercube.spark.QueryStatsRegistry;
+import hypercube.spark.query.QueryStatsRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.driver.HypercubeSettings
-import hypercube.spark.rules.PhysicalPlans
+import hypercube.spark.exec.PhysicalPlans
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning
 import org.apache.spark.sql.catalyst.rules.Rule

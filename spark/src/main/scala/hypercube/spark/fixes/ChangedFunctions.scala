@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry.{FunctionBuilder, builtin}
 import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionInfo}

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.codegen.ExactSubstring
+import hypercube.spark.runtime.codegen.ExactSubstring
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.types.StringType

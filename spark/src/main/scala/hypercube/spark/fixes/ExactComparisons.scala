@@ -1,11 +1,11 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.limits.ValueSizes
 import java.math.RoundingMode
 import java.math.RoundingMode.{CEILING, FLOOR, UNNECESSARY}
 
 import scala.util.Try
 
-import hypercube.spark.limits.ValueSizes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.Project
 import org.apache.spark.sql.types._

@@ -1,8 +1,8 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.logical.FlattenedJoins.cannotFail
 import scala.collection.mutable
 
-import hypercube.spark.recognise.FlattenedJoins.cannotFail
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression.hasSubquery
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, If, Literal}

@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
 import hypercube.core.vector.aggregate.FloatingTotals
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.rules.Rule

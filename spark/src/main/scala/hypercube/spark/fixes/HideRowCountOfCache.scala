@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.Statistics
 import org.apache.spark.sql.catalyst.rules.Rule

@@ -1,9 +1,9 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.logical.OptimizerBarrier
 import scala.collection.mutable
 import scala.util.chaining._
 
-import hypercube.spark.recognise.OptimizerBarrier
 import org.apache.spark.sql.catalyst.expressions.{SubExprUtils, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule

@@ -1,8 +1,8 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.codegen.WordTypes
-import hypercube.spark.driver.HypercubeSettings
-import hypercube.spark.recognise.Rounded
+import hypercube.spark.logical.Rounded
+import hypercube.spark.runtime.HypercubeSettings
+import hypercube.spark.runtime.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.{Add, Expression, Multiply}
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan}

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.recognise.PlanEquivalence
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.expressions.{LeafExpression, Predicate}

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.recognise.{OptimizerBarrier, Repeatability}
+import hypercube.spark.logical.{OptimizerBarrier, Repeatability}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.Literal.{FalseLiteral, TrueLiteral}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Max}

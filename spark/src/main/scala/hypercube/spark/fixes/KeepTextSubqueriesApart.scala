@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.recognise.OptimizerBarrier
+import hypercube.spark.logical.OptimizerBarrier
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, RowOrdering, SortOrder, UnsafeProjection}

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.codegen.WordTypes
+import hypercube.spark.runtime.codegen.WordTypes
 import org.apache.spark.sql.catalyst.analysis.AnalysisErrorAt
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.expressions.{ArrayDistinct, Expression, WindowExpression}

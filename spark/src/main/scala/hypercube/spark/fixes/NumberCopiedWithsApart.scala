@@ -1,8 +1,8 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.planner.rules.PlanInputs.mapBelow
 import scala.collection.mutable
 
-import hypercube.spark.rules.PlanInputs.mapBelow
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CTE

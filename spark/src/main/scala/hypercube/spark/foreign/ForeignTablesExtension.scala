@@ -1,6 +1,6 @@
 package hypercube.spark.foreign
 
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan

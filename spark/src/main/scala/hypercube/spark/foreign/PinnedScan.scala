@@ -1,8 +1,8 @@
 package hypercube.spark.foreign
 
+import hypercube.spark.logical.FlattenedJoins
 import java.util.OptionalLong
 
-import hypercube.spark.recognise.FlattenedJoins
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, UnsafeRow}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.connector.expressions.filter.Predicate

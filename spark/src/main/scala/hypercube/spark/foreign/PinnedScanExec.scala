@@ -1,6 +1,6 @@
 package hypercube.spark.foreign
 
-import hypercube.spark.driver.{InputScans, PlannedScan}
+import hypercube.spark.layout.{InputScans, PlannedScan}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{And, Attribute}

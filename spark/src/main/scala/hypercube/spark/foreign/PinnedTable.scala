@@ -6,7 +6,7 @@ import org.apache.spark.sql.connector.read.ScanBuilder
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
 /**
- * One state of a [[ForeignTable]], in the form that [[hypercube.spark.recognise.TableSnapshot]] asks for. The format's own
+ * One state of a [[ForeignTable]], in the form that [[hypercube.spark.logical.TableSnapshot]] asks for. The format's own
  * relation would not do, since it takes filters and aggregates out of the plan and a layout's rows would then escape them.
  *
  * @param source the format's relation for that state

@@ -1,6 +1,6 @@
 package hypercube.spark.foreign
 
-import hypercube.spark.QueryStatsRegistry
+import hypercube.spark.query.QueryStatsRegistry
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf

@@ -1,8 +1,8 @@
 package hypercube.spark.limits
 
+import hypercube.spark.logical.OptimizerBarrier
 import scala.collection.mutable
 
-import hypercube.spark.recognise.OptimizerBarrier
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._

@@ -5,7 +5,7 @@ import java.util.{Collections, WeakHashMap}
 import scala.collection.mutable
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
 import org.apache.spark.sql.catalyst.expressions.{Cast, Expression, Literal, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{CTERelationRef, LogicalPlan, ReturnAnswer, WithCTE}

@@ -1,13 +1,12 @@
 package hypercube.spark.limits
 
+import hypercube.spark.runtime.scope.PendingStop
 import java.lang.management.ManagementFactory
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
-
-import hypercube.spark.scope.PendingStop
 
 /**
  * Takes its core from work that has been cancelled and does not look at its flag, as within one regular expression.

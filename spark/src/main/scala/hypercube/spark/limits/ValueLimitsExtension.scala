@@ -1,8 +1,8 @@
 package hypercube.spark.limits
 
+import hypercube.spark.logical.PlanOptimizerBarriers
 import scala.collection.mutable
 
-import hypercube.spark.recognise.PlanOptimizerBarriers
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry
 import org.apache.spark.sql.catalyst.expressions._

@@ -1,8 +1,8 @@
 package hypercube.spark.rings
 
+import hypercube.spark.logical.{Repeatability, SubplanCopy}
 import java.math.BigDecimal
 
-import hypercube.spark.recognise.{Repeatability, SubplanCopy}
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, LogicalPlan}

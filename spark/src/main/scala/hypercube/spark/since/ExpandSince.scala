@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.recognise.SubplanCopy
+import hypercube.spark.logical.SubplanCopy
 import org.apache.spark.sql.catalyst.analysis.DeduplicateRelations
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.Inner

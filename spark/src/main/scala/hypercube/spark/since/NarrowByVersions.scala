@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.recognise.{ColumnRanges, FlattenedJoins, RowOrigins, ValueBounds, ValueRange}
+import hypercube.spark.logical.{ColumnRanges, FlattenedJoins, RowOrigins, ValueBounds, ValueRange}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.PropagateEmptyRelation
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LocalRelation, LogicalPlan}

@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.recognise.Repeatability
+import hypercube.spark.logical.Repeatability
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 

@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.recognise.RowOrigins
+import hypercube.spark.logical.RowOrigins
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{BooleanSimplification, PropagateEmptyRelation, PruneFilters}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}

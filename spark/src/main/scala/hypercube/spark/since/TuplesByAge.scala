@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.recognise.{FlattenedJoins, RowOrigins}
+import hypercube.spark.logical.{FlattenedJoins, RowOrigins}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical._

@@ -1,6 +1,6 @@
 package hypercube.spark.fuzz;
 
-import hypercube.spark.recognise.FlattenedJoins;
+import hypercube.spark.logical.FlattenedJoins;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;

@@ -1,6 +1,6 @@
 package org.apache.spark.sql.hypercube
 
-import hypercube.spark.inplace.ShardPartitioning
+import _root_.hypercube.spark.layout.ShardPartitioning
 import org.apache.spark.ShuffleDependency
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning

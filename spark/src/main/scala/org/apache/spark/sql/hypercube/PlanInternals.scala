@@ -1,6 +1,6 @@
 package org.apache.spark.sql.hypercube
 
-import hypercube.spark.recognise.OptimizerBarrier
+import _root_.hypercube.spark.logical.OptimizerBarrier
 import org.apache.spark.SparkEnv
 import org.apache.spark.rdd.{CheckpointRDD, DeterministicLevel, EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.sql.catalyst.expressions._

@@ -5,10 +5,10 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.tile.TileBlockHeader
 import hypercube.core.vector.exchange.{BatchCodec, PartitionedBlocks}
-import hypercube.spark.driver.HypercubeSettings
-import hypercube.spark.inplace.ShardPartitioning
-import hypercube.spark.vector.expression.CompiledExpression
-import hypercube.spark.vector.{BatchRows, BatchSourceExec, ValueKinds}
+import _root_.hypercube.spark.layout.ShardPartitioning
+import _root_.hypercube.spark.runtime.HypercubeSettings
+import _root_.hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec, ValueKinds}
+import _root_.hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Expression, Literal, UnsafeRow}

@@ -1,0 +1,57 @@
+package hypercube.spark.exec
+
+import scala.collection.concurrent.TrieMap
+
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorRuntime, RequestHandler}
+import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.rdd.RDD
+
+/**
+ * Fails at the end of a partition whose rows, in any order, are not those of its first whole reading. Key filters from
+ * one reading would drop the partners of another. Nothing may be made known of a partition before its end.
+ *
+ * @param readings is held here because the driver refers to it only weakly
+ */
+private[exec] final class SameRowsRdd private (
+    chunks: RDD[ColumnarRows],
+    account: Int,
+    @transient val readings: RequestHandler)
+    extends RDD[ColumnarRows](chunks) {
+  override protected def getPartitions: Array[Partition] = firstParent[ColumnarRows].partitions
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
+    var rows, digest = 0L
+    firstParent[ColumnarRows].iterator(partition, task).tapEach { chunk =>
+      rows += chunk.size
+      digest += chunk.digest
+    } ++ {
+      if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition.index, rows, digest))) {
+        throw new CodedException(
+          ErrorCode.WORKERS_LOST,
+          "Part of an input was read again and gave other rows, but a join needs one reading of each. " +
+            "Make the query anew, or checkpoint that input first."
+        )
+      }
+      Iterator.empty
+    }
+  }
+}
+
+private[spark] object SameRowsRdd {
+  def of(chunks: RDD[ColumnarRows], runtime: DriverRuntime): RDD[ColumnarRows] = {
+    val (account, readings) = (runtime.scheduler.newShuffleId(), new FirstReadings)
+    runtime.open(account, readings)
+    new SameRowsRdd(chunks, account, readings)
+  }
+
+  private[exec] final class FirstReadings extends RequestHandler {
+    private val byPartition = TrieMap.empty[Int, DriverRequest.CompareReading]
+
+    override def answer(request: DriverRequest): Any = request match {
+      case reading: DriverRequest.CompareReading => byPartition.getOrElseUpdate(reading.partition, reading) == reading
+      case other => throw new IllegalArgumentException(s"$other is not a reading of an input")
+    }
+  }
+}

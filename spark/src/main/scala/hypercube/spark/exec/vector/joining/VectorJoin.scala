@@ -1,0 +1,61 @@
+package hypercube.spark.exec.vector.joining
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.vector.join.{AlternativeKey, BandBound, HashJoin, JoinKind, PairCondition}
+import hypercube.core.vector.{Operator, OperatorContext}
+import hypercube.spark.exec.vector.grouping.OperatorChain
+import hypercube.spark.runtime.columnar.ValueKinds
+import hypercube.spark.runtime.expression.CompiledExpression
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+
+/** A join as it is sent to the tasks, with the projections that compute its keys and put its columns in Spark's order. */
+private final case class VectorJoin(
+    kind: JoinKind,
+    probe: KeyedInput,
+    build: KeyedInput,
+    condition: Option[Expression],
+    output: Seq[Attribute]) {
+  private val band = new ImpliedBand(condition, probe.own, build.own)
+  private val pairColumns = probe.columns ++ build.columns
+
+  val hashJoin: HashJoin = new HashJoin(
+    kind,
+    probe.kinds,
+    probe.columnsOf(probe.keys),
+    build.kinds,
+    build.columnsOf(build.keys),
+    band.orderColumn.fold(HashJoin.NO_ORDER)(build.own.indexOf(_)),
+    probe.alternatives
+      .lazyZip(build.alternatives)
+      .map((own, other) => new AlternativeKey(probe.columnsOf(own), build.columnsOf(other)))
+      .asJava
+  )
+
+  val toOutput: OperatorChain =
+    OperatorChain.project(output, if (kind == JoinKind.EXISTENCE) probe.columns :+ output.last else pairColumns)
+
+  /** Whether it tests fewer pairs than have equal keys. */
+  def skipsPairs: Boolean = band.bounds.nonEmpty || probe.alternatives.nonEmpty
+
+  def open(probeRows: Operator, buildRows: Operator, partition: Int, context: OperatorContext): Operator = {
+    val joined = hashJoin.open(
+      probe.projection.open(probeRows, partition, context),
+      build.projection.open(buildRows, partition, context),
+      pairCondition(partition, context),
+      context)
+    toOutput.open(joined, partition, context)
+  }
+
+  def pairCondition(partition: Int, context: OperatorContext): PairCondition = {
+    def created(value: Expression, input: Seq[Attribute]) =
+      CompiledExpression(value, input).create(partition, context.checkCancelled)
+    val bounds = band.bounds.map { case ImpliedBand.Bound(value, limit, isLower, isStrict, nullPasses, line) =>
+      val valueKind = ValueKinds.of(value.dataType)
+      val stated =
+        new BandBound(created(value, build.own), created(limit, probe.own), valueKind, isLower, isStrict, nullPasses)
+      line.fold(stated)(stated.along)
+    }
+    new PairCondition(condition.map(created(_, pairColumns)).orNull, bounds.asJava)
+  }
+}

@@ -1,0 +1,98 @@
+package hypercube.spark.layout
+
+import java.util.concurrent.atomic.AtomicBoolean
+import java.util.concurrent.locks.ReentrantLock
+
+import scala.concurrent.duration._
+
+import hypercube.core.reduce.CoverSelector
+import hypercube.spark.logical.scans.ScanGraph
+
+/**
+ * The joins that one session expects to run. The first of them to run has a layout and covering queries chosen for them all.
+ *
+ * @param hasPriority whether it gets a layout whatever the batches without priority hold
+ */
+private[spark] final class Batch(val hasPriority: Boolean) {
+  private val choosing = new ReentrantLock
+  private val isWarm = new AtomicBoolean
+  private var unplanned = Vector.empty[ScanGraph]
+  @volatile private var planned = Vector.empty[ScanGraph]
+  @volatile private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
+  private var chosenCovers: Option[CoverSelector] = None
+  private var standsUntil = Deadline.now
+
+  /** While more joins are to come, those that have been expected since that was said. */
+  private var heldBack = Option.empty[Vector[ScanGraph]]
+
+  /** Those that had been expected until then. */
+  private var sample = Vector.empty[ScanGraph]
+
+  /** Counts the times that the unplanned joins have been replaced by a whole batch's. */
+  private var epoch = 0
+
+  def expect(join: ScanGraph): Unit = synchronized {
+    if (heldBack.isDefined) heldBack = heldBack.map(_ :+ join) else unplanned :+= join
+  }
+
+  /** As [[hypercube.spark.Hypercube.expectMore]]. */
+  def expectMore(more: Boolean): Unit = synchronized {
+    for (later <- heldBack if !more && later.nonEmpty) {
+      unplanned = sample ++ later
+      epoch += 1
+    }
+    if (more && heldBack.isEmpty) sample = unplanned
+    heldBack = Option.when(more)(heldBack.getOrElse(Vector.empty))
+  }
+
+  /** Those that the next choice of a layout will be for, as far as they are known. */
+  def joinsSoFar: Seq[ScanGraph] = synchronized(unplanned)
+
+  /** Those that the latest choice was for. */
+  def plannedJoins: Seq[ScanGraph] = planned
+
+  /** True for only the first caller. */
+  def claimWarmUp(): Boolean = !isWarm.getAndSet(true)
+
+  def shards: Option[Int] = chosen.toOption.map(_.definition.spec.shards)
+
+  /** The layout of the batch's sample, while one is chosen for the whole batch. It gives way to that one. */
+  def layoutOfSample: Option[ClusterLayout] = chosen.toOption.filter(_ => synchronized(sample.nonEmpty))
+
+  /**
+   * Chooses again when more joins have been expected. After a while it also does if it has no layout that can be built,
+   * since the cluster may have grown or healed.
+   *
+   * @param choose is given the joins that were expected last
+   */
+  def layout(choose: Seq[ScanGraph] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
+    val (more, epochThen) = synchronized((unplanned, epoch))
+    if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
+      val joins = if (more.nonEmpty) more else planned
+      chosen = choose(joins)
+      chosenCovers = None
+      planned = joins
+      standsUntil = Batch.Patience.fromNow
+      synchronized(if (epoch == epochThen) unplanned = unplanned.drop(more.size))
+    }
+    chosen
+  }
+
+  /** None if the batch has gone on to another layout, whose tables are numbered differently. */
+  def covers(layout: ClusterLayout)(choose: Seq[ScanGraph] => CoverSelector): Option[CoverSelector] = exclusively {
+    Option.when(chosen.contains(layout)) {
+      chosenCovers = chosenCovers.orElse(Some(choose(planned)))
+      chosenCovers.get
+    }
+  }
+
+  private def exclusively[T](work: => T): T = {
+    choosing.lockInterruptibly()
+    try work
+    finally choosing.unlock()
+  }
+}
+
+private[spark] object Batch {
+  private val Patience = 2.minutes
+}

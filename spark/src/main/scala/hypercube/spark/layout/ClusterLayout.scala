@@ -1,0 +1,292 @@
+package hypercube.spark.layout
+
+import hypercube.core.tile.ColumnarRows
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+
+import scala.annotation.tailrec
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+import scala.concurrent.duration._
+import scala.util.{Failure, Success, Try}
+
+import hypercube.core.report.LayoutEstimate
+import hypercube.spark.ledger.{LayoutBudget, LayoutBuilding}
+import hypercube.spark.logical.{PlanEquivalence, TableSnapshot}
+import hypercube.spark.logical.scans.TableProbe
+import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.codegen.SessionSettings
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.classic.SparkSession
+import org.slf4j.LoggerFactory
+
+/**
+ * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. Each generation
+ * has the same rows in the same shards, and builds only those that its members do not have from the one before.
+ *
+ * When a generation is lost, queries wait for the next. When executors come or change their speed, the next is built in
+ * the background, and the queries on the old one go on there.
+ */
+private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
+  private var current: Option[CompletableFuture[LayoutGeneration]] = None
+  private val id = runtime.scheduler.newShuffleId()
+  private var buildings = 0
+  private var lastBuilding, nextBuilding = new LayoutBuilding(definition.movedRows)
+  private val brokenInARow = new AtomicInteger
+
+  /** How many there are, by the number of buildings when they began. */
+  private val users = mutable.Map.empty[Int, Int]
+  private var usersWithPriority = 0
+  private var isRetired = false
+  @volatile private var restsUntil = Deadline.now
+  @volatile private var claimedUntil = Deadline.now
+
+  private val roster = new LayoutRoster(runtime, definition.spec.shards)
+  private val reductions = new AtomicLong
+
+  /** The latest generation that was built and then lost. */
+  private var estate: Option[LayoutGeneration] = None
+
+  /** Generations that have an heir, each with its number. A user that began before the heir may be about to use it. */
+  private var replaced = List.empty[(Int, LayoutGeneration)]
+
+  private var isReviewed = false
+
+  private val valueCounts = TrieMap.empty[(TableSnapshot, Int), Double]
+  private val partners = TrieMap.empty[TableProbe, Int]
+  private val smallTables = TrieMap.empty[TableSnapshot, ColumnarRows]
+  private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
+  private var predicates = 0L
+
+  val appends = new LayoutAppends(this)
+
+  /** None unless it is built and whole. */
+  def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
+
+  /** As [[ready]], for a query that is to use it. */
+  def readyWithin(budget: LayoutBudget): Option[LayoutGeneration] =
+    synchronized(ready.filter(_ => budget.admits(id, lastBuilding, 0)).tapEach(_ => startReviews()).headOption)
+
+  def tellTo(budget: LayoutBudget): Unit = budget.tell(id, definition.estimate)
+
+  /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
+  def isWorthAwaiting: Boolean = restsUntil.isOverdue()
+
+  def isInUse: Boolean = synchronized(users.nonEmpty)
+
+  def isUsedWithPriority: Boolean = synchronized(usersWithPriority > 0)
+
+  /** Whether a batch that has priority has wanted it lately, and so may be between two queries. */
+  def isClaimed: Boolean = claimedUntil.hasTimeLeft()
+
+  def claim(): Unit = claimedUntil = ClusterLayout.Claim.fromNow
+
+  /**
+   * Starts to build it if need be. It fails if the query's budget is used up, or if the building breaks off, which the budget
+   * pays for. Tries that move no row are free, and several are made.
+   */
+  def generation(budget: LayoutBudget, appendedRows: Long = 0): CompletableFuture[LayoutGeneration] = synchronized {
+    if (budget.admits(id, if (isGone) nextBuilding else lastBuilding, appendedRows)) {
+      if (isGone) startBuilding()
+      startReviews()
+      current.get.whenComplete { (_, failure) =>
+        Option(failure).map(_.getCause).collect { case broken: BrokenBuildingException =>
+          budget.waste(broken.takeRows())
+        }
+      }
+    } else {
+      val reason = "the layout was lost too often, and one more building could move over 1.5 times its estimate"
+      CompletableFuture.failedFuture(new IllegalStateException(reason))
+    }
+  }
+
+  /** Keeps it from being dropped, even if it is retired, until the result is closed. */
+  def use(hasPriority: Boolean): AutoCloseable = synchronized {
+    val since = buildings
+    def count(more: Int): Unit = {
+      users.updateWith(since)(before => Some(before.getOrElse(0) + more).filter(_ > 0))
+      if (hasPriority) {
+        usersWithPriority += more
+        claim()
+      }
+    }
+    count(1)
+    () => change(count(-1))
+  }
+
+  /** Frees its memory once nobody uses it. */
+  def retire(): Unit = change {
+    isRetired = true
+    restsUntil = ClusterLayout.Rest.fromNow
+  }
+
+  /** Lets it stay in memory between queries again. */
+  def reinstate(): Unit = synchronized { isRetired = false }
+
+  /** Equal for filters that pass the same rows, as long as they are in use. */
+  def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {
+    if (predicateIds.size > ClusterLayout.RememberedPredicates) predicateIds.remove(predicateIds.keySet.iterator.next())
+    predicateIds.computeIfAbsent(
+      (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings),
+      _ => { predicates += 1; predicates })
+  }
+
+  /** Counted once for the layout, by the first query that asks. */
+  def mostPartners(session: SparkSession, probe: TableProbe): Int =
+    partners.getOrElseUpdate(probe, KeyStatistics.mostPartners(session, probe))
+
+  def fewValues(session: SparkSession, table: TableSnapshot, column: Int): Double =
+    valueCounts.getOrElseUpdate(table -> column, KeyStatistics.fewValues(session, table, column))
+
+  /** All the rows of one of its small tables, which the driver then keeps. */
+  def rowsOf(table: LaidOutTable): ColumnarRows = smallTables.getOrElseUpdate(table.copies.table, table.collect())
+
+  private def change(update: => Unit): Unit = {
+    val (dropped, unused) = synchronized {
+      update
+      val dropped = if (isRetired && users.isEmpty) current ++ estate.map(CompletableFuture.completedFuture(_)) else Nil
+      if (dropped.nonEmpty) {
+        current = None
+        estate = None
+      }
+      val (unused, used) = replaced.partition { case (number, _) => users.keys.forall(_ > number) }
+      replaced = used
+      (dropped, unused)
+    }
+    dropped.foreach(_.thenAccept(_.lose("The layout has made room for another")))
+    unused.foreach(_._2.drain())
+  }
+
+  private def isGone: Boolean = current.forall(building => building.isDone && built(building).forall(_.isLost))
+
+  private def startBuilding(): Unit = {
+    estate = current.flatMap(built).orElse(estate)
+    val predecessor = estate
+    val building = countBuilding()
+    def generation(): LayoutGeneration = {
+      val built = build(predecessor, ClusterLayout.Tries)
+      building.rows = built.builtRows
+      built
+    }
+    current = Some(CompletableFuture.supplyAsync(() => generation(), ClusterLayout.building))
+  }
+
+  private def countBuilding(): LayoutBuilding = {
+    buildings += 1
+    lastBuilding = nextBuilding
+    nextBuilding = new LayoutBuilding(definition.movedRows)
+    lastBuilding
+  }
+
+  /** A query outside a batch builds nothing, so a layout that has kept most of its executors is mended unasked. */
+  private def mend(): Unit = ClusterLayout.reviewing.execute { () =>
+    val alive = runtime.scheduler.executors
+    def isWorthMending(lost: LayoutGeneration) =
+      lost.canBeInherited && 2 * lost.executors.count(alive) > lost.executors.size
+    synchronized(if (isGone && !isRetired && current.flatMap(built).exists(isWorthMending)) startBuilding())
+  }
+
+  /** Reviews follow each other for as long as the layout is in use. */
+  private def startReviews(): Unit = if (!isReviewed) {
+    isReviewed = true
+    reviewAfter(ClusterLayout.ReviewPause)
+  }
+
+  private def reviewAfter(pause: FiniteDuration): Unit =
+    CompletableFuture.delayedExecutor(pause.toMillis, TimeUnit.MILLISECONDS, ClusterLayout.reviewing).execute { () =>
+      val start = Deadline.now
+      val hasFailed = ready.exists { serving =>
+        val failure = Try(review(serving)).failed.toOption.filterNot(_ => serving.isLost)
+        failure.foreach(cause => ClusterLayout.log.warn(s"A layout's shards were not moved: ${cause.getMessage}"))
+        failure.isDefined
+      }
+      // Moving shards gets a third of the time at most.
+      val next = if (hasFailed) ClusterLayout.Rest else ((Deadline.now - start) * 2).min(ClusterLayout.Rest)
+      synchronized {
+        isReviewed = isInUse && !isGone
+        if (isReviewed) reviewAfter(next.max(ClusterLayout.ReviewPause))
+      }
+    }
+
+  /** Moves shards if other executors should hold them, or the same in other numbers. */
+  private def review(serving: LayoutGeneration): Unit = {
+    serving.logWaiting()
+    val isUnbalanced = serving.executors.size > 1 && roster.measure(serving)
+    val executors = roster.choose(serving.executors)
+    if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
+      val heir = buildOn(executors, Some(serving))
+      var isUsed = false
+      change {
+        isUsed = current.flatMap(built).contains(serving)
+        if (isUsed) {
+          replaced ::= buildings -> serving
+          countBuilding().rows = heir.builtRows
+          current = Some(CompletableFuture.completedFuture(heir))
+        }
+      }
+      if (!isUsed) heir.lose("Another generation has taken its place")
+    }
+  }
+
+  private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
+    Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
+
+  @tailrec private def build(predecessor: Option[LayoutGeneration], tries: Int): LayoutGeneration = Try {
+    val holders = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound)
+    val executors = roster.choose(holders)
+    if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
+    buildOn(executors, predecessor.filter(_.canBeInherited))
+  } match {
+    case Success(generation) =>
+      predecessor.foreach(_.lose("The layout has been mended"))
+      brokenInARow.set(0)
+      generation
+    case Failure(broken: BrokenBuildingException) =>
+      ClusterLayout.log.warn(broken.getMessage)
+      if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) giveUp(predecessor)
+      else Thread.sleep(ClusterLayout.RetryPause.toMillis)
+      throw broken
+    case Failure(cause) =>
+      ClusterLayout.log.warn(s"A layout could not be built: ${cause.getMessage}")
+      if (tries == 1 || runtime.context.isStopped) {
+        giveUp(predecessor)
+        throw new LayoutLostException(s"The layout could not be built: ${cause.getMessage}")
+      }
+      Thread.sleep(ClusterLayout.RetryPause.toMillis)
+      build(predecessor, tries - 1)
+  }
+
+  /** The fault may lie in what is inherited, so the next try begins from nothing. */
+  private def giveUp(predecessor: Option[LayoutGeneration]): Unit = {
+    restsUntil = ClusterLayout.Rest.fromNow
+    predecessor.foreach(_.lose("The layout could not be mended"))
+  }
+
+  private def buildOn(executors: Seq[String], predecessor: Option[LayoutGeneration]): LayoutGeneration = {
+    if (executors.isEmpty) throw new LayoutLostException("There is no executor")
+    val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
+    generation.build(predecessor)
+    generation
+  }
+}
+
+private[spark] object ClusterLayout {
+  private val Tries = 4
+  private val RetryPause = 1.second
+  private val Rest = 1.minute
+  private val ReviewPause = 3.seconds
+  private val Claim = 1.minute
+  private val RememberedPredicates = 4096
+  private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
+
+  private val building = inBackground("hypercube-layout")
+  private val reviewing = inBackground("hypercube-review")
+
+  /** The thread does not inherit the local properties of a query, whose end would cancel the layout's jobs. */
+  private def inBackground(name: String): java.util.concurrent.Executor = { work =>
+    val thread = new Thread(null, work, name, 0, false)
+    thread.setDaemon(true)
+    thread.setContextClassLoader(Thread.currentThread.getContextClassLoader)
+    thread.start()
+  }
+}

@@ -1,0 +1,93 @@
+package hypercube.spark.layout
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.layout.{LayoutSpec, TableSample}
+import hypercube.core.report.LayoutEstimate
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader, TileBlockWriter}
+import hypercube.spark.logical.{TableKey, TableRead, TableSnapshot}
+import hypercube.spark.runtime.codegen.SessionSettings
+import org.apache.spark.rdd.RDD
+
+/**
+ * What a batch wants of one table in a layout.
+ *
+ * @param columns the table's columns that the copies have, in order
+ * @param keys one for each copy
+ * @param orderColumn the table's column by which each key's rows are sorted
+ */
+private[layout] final case class TableCopies(
+    table: TableSnapshot,
+    columns: Seq[Int],
+    keys: Seq[TableKey],
+    orderColumn: Option[Int]) {
+
+  /** The layout's number for one of the table's columns. */
+  def columnOf(ordinal: Int): Option[Int] = Some(columns.indexOf(ordinal)).filter(_ >= 0)
+
+  def spec: LayoutSpec.Table =
+    new LayoutSpec.Table(columns.size, keys.size, orderColumn.flatMap(columnOf).getOrElse(-1))
+
+  def copyBy(key: TableKey): Option[Int] = Some(keys.indexOf(key)).filter(_ >= 0)
+
+  def serves(read: TableRead): Boolean =
+    (read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)).forall(columns.contains)
+
+  def serves(wanted: TableCopies): Boolean =
+    table == wanted.table && wanted.columns.forall(columns.contains) && wanted.keys.forall(keys.contains)
+}
+
+/** A table of a layout, with the scan that gives its rows in the same splits every time. */
+private[layout] final case class LaidOutTable(
+    copies: TableCopies,
+    scan: RDD[ColumnarRows],
+    sample: TableSample,
+    census: TableCensus) {
+  def rows: Long = copies.table.rows
+
+  lazy val bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
+    sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
+  }.sum
+
+  /** Brings its rows to the driver, by a Spark job. */
+  def collect(): ColumnarRows = {
+    val columns = copies.columns.indices.toArray
+    val blocks = scan.filter(_.size > 0).map { rows =>
+      new TileBlockWriter().write(0, rows, columns, Array.range(0, rows.size), new Array(rows.size), 0, rows.size)
+    }
+    TileBlockReader.read(blocks.collect().toSeq.map(TileBlock.of(_, 0)).asJava, columns, 0)
+  }
+
+  /** Without the copy that is least used, which is the last. None if that is the only one. */
+  def withOneCopyLess: Option[LaidOutTable] =
+    Option.when(copies.keys.size > 1)(copy(copies = copies.copy(keys = copies.keys.init)))
+}
+
+/**
+ * All that it takes to build a layout, as often as need be and on whichever executors there are.
+ *
+ * @param wanted what it was designed for, which is more than it has if that did not fit
+ * @param heapBytes the most of each executor's heap that it may hold
+ * @param workingBytes what reductions may hold beside it
+ */
+private[spark] final case class LayoutDefinition(
+    spec: LayoutSpec,
+    tables: Seq[LaidOutTable],
+    wanted: Seq[TableCopies],
+    heapBytes: Long,
+    workingBytes: Long,
+    settings: SessionSettings) {
+  def rows: Long = tables.map(_.rows).sum
+
+  /** The rows that are moved to build it. */
+  def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum
+
+  /** A forecast of the memory and scratch space that it takes. */
+  def bytes: Long = tables.map(_.bytes).sum
+
+  def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
+
+  def keysOf(table: TableSnapshot): Seq[TableKey] = indexOf(table).toSeq.flatMap(tables(_).copies.keys)
+
+  def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table.id == table.id)).filter(_ >= 0)
+}

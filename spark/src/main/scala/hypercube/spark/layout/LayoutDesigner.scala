@@ -1,0 +1,257 @@
+package hypercube.spark.layout
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.layout.LayoutSpec
+import hypercube.spark.logical.{RowOrigins, TableKey, TableRead, TableSnapshot}
+import hypercube.spark.logical.scans.{Hop, ScanGraph, TableHop}
+import hypercube.spark.runtime.HypercubeConf
+import hypercube.spark.runtime.codegen.{SessionSettings, WordTypes}
+import org.apache.spark.sql.catalyst.expressions.BoundReference
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.types.StringType
+
+/** Chooses a layout from what a batch joins on: which copies of which tables, with which columns, in how many shards. */
+private[spark] object LayoutDesigner {
+
+  /** A table with no more words than this is taken with all of them, since later queries will want the others. */
+  private val NarrowColumns = 8
+
+  /** A copy costs about as much as a dozen reductions, so beyond the first a key must be in this part of the joins. */
+  private val WorthACopy = 0.005
+
+  /** A shard's bitmap then fits a core's cache. */
+  private val LargestShardRows = 1500000L
+
+  /** Fewer rows are not worth a thread of their own. */
+  private val SmallestShardRows = 50000L
+
+  /** A copy of so few rows costs nothing, whatever its key. */
+  private val SmallTableRows = 10000
+
+  /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
+  private val GroupingsWorthACopy = 3
+
+  /** Building a copy costs about as much as so many scans of a table's files. */
+  private val ReadersWorthACopy = 4
+
+  def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
+    val joined = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
+    val keyed = joined ++ groupKeys(session, queries, joined)
+    val wanted = keyed ++ anyKeys(session, queries, keyed.map(_.table).toSet)
+    val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
+    val (scanning, others) = queries.partition(_.onlyScans)
+    val (scanned, needed) = (readersOfColumns(scanning), readersOfColumns(others))
+    val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
+    wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
+      val words = table.columns.zipWithIndex.collect {
+        case (column, ordinal) if WordTypes.hold(column.dataType) && !RowOrigins.isColumn(column) => ordinal
+      }
+      val keys = chosenKeys(uses, queries.size)
+      // A column that a few plain scans read is not worth its room in every copy.
+      val read = reads(table).flatMap(neededColumns).filter { column =>
+        table.rows <= SmallTableRows || needed(table -> column) > 0 || scanned(table -> column) >= ReadersWorthACopy
+      }
+      val columns = read ++ keys.flatMap(_.columns.map(_._1)) ++ (if (words.size <= NarrowColumns) words else Nil)
+      // A key's rows all have the same value in each of its parts.
+      val parts = keys.filter(_.columns.size > 1).flatMap(_.columns.map(_._1))
+      val order = mostFrequent(measures.getOrElse(table, Nil).filterNot(parts.contains)).headOption.map(_._1)
+      TableCopies(table, columns.distinct.sorted, keys, order)
+    }
+  }
+
+  /** The copies of the rows that a query computes: one for each key by which they meet the layout's tables, or each other. */
+  def temporaryCopies(query: ScanGraph, layout: LayoutDefinition): Seq[TableCopies] = {
+    def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
+    def laidOutKeys(hop: TableHop) = layout.indexOf(tableOf(hop)).toSeq.flatMap(layout.tables(_).copies.keys)
+    val meetingLayout = for {
+      hops <- meetingsOf(query)
+      variables <- hops.flatMap(_.ends(laidOutKeys).keys).distinct
+      hop <- hops.flatMap(_.tableHops) if tableOf(hop).isComputed
+      columns = variables.flatMap(hop.variables.map(_.swap).get) if columns.size == variables.size
+    } yield tableOf(hop) -> TableKey(columns)
+    val meetingOthers = keysOf(query).filter(use => use.table.isComputed && use.meetsComputed)
+    val measures = measuresOf(query).groupMap(_._1)(_._2)
+    val keys = (meetingLayout ++ meetingOthers.map(use => use.table -> use.key)).groupMap(_._1)(_._2)
+    query.atoms.map(_.read.table).distinct.filter(keys.contains).map { table =>
+      val order = mostFrequent(measures.getOrElse(table, Nil)).headOption.map(_._1)
+      TableCopies(table, table.columns.indices, mostFrequent(keys(table)).map(_._1).take(LayoutSpec.MOST_COPIES), order)
+    }
+  }
+
+  /**
+   * Reads the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
+   *
+   * @param wanted the [[copies]] for these queries
+   */
+  def define(
+      session: SparkSession,
+      queries: Seq[ScanGraph],
+      wanted: Seq[TableCopies],
+      cluster: ClusterSize,
+      conf: HypercubeConf): Either[String, LayoutDefinition] = {
+    val sampled = TableSurvey.of(session, wanted, cluster)
+    lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
+    def spare(tables: Seq[LaidOutTable]) =
+      cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
+    val tables =
+      Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(all => all.map(_.bytes).sum <= spare(all)).get
+    Either.cond(
+      tables.nonEmpty, {
+        val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
+        val specs = java.util.List.copyOf(tables.map(_.copies.spec).asJava)
+        val spec = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, conf))
+        val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
+        LayoutDefinition(spec, tables, wanted, heapBytes, cluster.workingBytes, SessionSettings.of(session))
+      },
+      f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
+    )
+  }
+
+  /** It drops the one that frees most bytes for each query that joins on its key. */
+  private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {
+    val loser = tables.maxBy { table =>
+      val freed = table.bytes - table.withOneCopyLess.fold(0L)(_.bytes)
+      freed.toDouble / uses.getOrElse(table.copies.table -> table.copies.keys.last, 1)
+    }
+    tables.flatMap(table => if (table eq loser) table.withOneCopyLess else Some(table))
+  }
+
+  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsComputed: Boolean)
+
+  /** A key with few values, such as a currency, would crowd a few shards and thin nothing. */
+  private def withManyValues(session: SparkSession, uses: Seq[KeyUse]): Seq[KeyUse] = {
+    val large = uses.filter(_.table.rows > SmallTableRows)
+    val even = KeyStatistics.withManyValues(session, large.map(use => use.table -> use.key))
+    uses.filter(use => use.table.rows <= SmallTableRows || even(use.table -> use.key))
+  }
+
+  private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
+    val keys = uses.map(_.key)
+    // Where one of its columns is a key already, a composite key needs no copy of its own.
+    val ranked = mostFrequent(keys).filterNot { case (key, _) =>
+      key.columns.size > 1 && key.columns.exists(column => keys.contains(TableKey(Seq(column))))
+    }
+    (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * queries)).map(_._1).take(LayoutSpec.MOST_COPIES)
+  }
+
+  /** Each table with each key that the query joins it on, once. The variables that the same hops share are one key. */
+  private def keysOf(query: ScanGraph): Seq[KeyUse] = {
+    def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
+    meetingsOf(query).flatMap { hops =>
+      val holders = for (hop <- hops; own <- hop.tableHops; variable <- own.variables.values) yield variable -> hop
+      val shared = holders.distinct.groupMap(_._1)(_._2).toSeq.groupMap(_._2)(_._1).filter(_._1.size > 1)
+      for {
+        (sides, variables) <- shared.toSeq
+        // A table's own order of columns is the same in every query, whichever order the conditions have.
+        first = sides.flatMap(_.tableHops).maxBy(tableOf(_).rows).variables.map(_.swap)
+        ordered = variables.sortBy(first.get(_).map(_._1))
+        side <- sides
+        hop <- side.tableHops
+        columns = ordered.flatMap(hop.variables.map(_.swap).get) if columns.size == ordered.size
+        partners = sides.filter(_ ne side).flatMap(_.tableHops).map(tableOf)
+      } yield KeyUse(tableOf(hop), TableKey(columns), partners.exists(_.isComputed))
+    }.distinct
+  }
+
+  private def meetingsOf(query: ScanGraph): Seq[Seq[Hop]] =
+    query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets)
+
+  /**
+   * The keys of the groupings that no join's key serves, once for each query. A key with few values would crowd a few
+   * shards, and its groups are cheaply merged by Spark.
+   */
+  private def groupKeys(session: SparkSession, queries: Seq[ScanGraph], joined: Seq[KeyUse]): Seq[KeyUse] = {
+    val offered = joined.distinct.groupMap(_.table)(_.key)
+    val uses = queries.flatMap(
+      _.atoms
+        .flatMap { atom =>
+          val unserved = atom.groupings
+            .filterNot(_ => atom.read.table.isComputed)
+            .filter(_.best(offered.getOrElse(atom.read.table, Nil)).isEmpty)
+          unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsComputed = false))
+        }
+        .distinct)
+    val frequent = mostFrequent(uses).collect {
+      case (use, count) if count >= GroupingsWorthACopy => use.table -> use.key
+    }
+    val worthIt = KeyStatistics.withManyValues(session, frequent)
+    uses.filter(use => worthIt(use.table -> use.key))
+  }
+
+  /**
+   * A key for each table that has none yet, and that is often read or is small. Any column will do that spreads its rows.
+   * A small table is worth laying out only beside others.
+   */
+  private def anyKeys(session: SparkSession, queries: Seq[ScanGraph], keyed: Set[TableSnapshot]): Seq[KeyUse] = {
+    val reads = queries.flatMap(_.atoms.map(_.read).distinctBy(_.table)).groupBy(_.table)
+    // Stages that are joined to each other can be laid out only if there is a layout.
+    val isNeededForStages =
+      keyed.isEmpty && queries.flatMap(keysOf).exists(use => use.table.isComputed && use.meetsComputed)
+    for {
+      (table, own) <- reads.toSeq if !keyed(table) && !table.isComputed
+      isSmall = table.rows <= SmallTableRows
+      if (if (isSmall) keyed.nonEmpty else own.size >= ReadersWorthACopy || isNeededForStages)
+      columns = mostFrequent(own.flatMap(neededColumns)).map { case (at, _) => at -> table.columns(at).dataType }
+      keys = columns
+        .filter(column => WordTypes.areExact(column._2) || column._2 == StringType)
+        .map(Seq(_))
+        .map(TableKey)
+      even = KeyStatistics.withManyValues(session, keys.filterNot(_ => isSmall).map(table -> _))
+      key <- keys.find(key => isSmall || even(table -> key))
+    } yield KeyUse(table, key, meetsComputed = false)
+  }
+
+  private def readersOfColumns(queries: Seq[ScanGraph]): Map[(TableSnapshot, Int), Int] = queries
+    .flatMap(_.atoms.flatMap(atom => neededColumns(atom.read).map(atom.read.table -> _)).distinct)
+    .groupMapReduce(identity)(_ => 1)(_ + _)
+    .withDefaultValue(0)
+
+  /**
+   * The columns that a bound compares with another row's. A time counts twice, since a row's other times mostly lie near
+   * it, and then profit from its order too.
+   */
+  private def measuresOf(query: ScanGraph): Seq[(TableSnapshot, Int)] = query.bounds
+    .flatMap(bound => Seq(bound.lowAtom -> bound.low, bound.highAtom -> bound.high))
+    .flatMap {
+      case (atom, BoundReference(column, dataType, _)) if WordTypes.areExact(dataType) =>
+        Seq.fill(if (WordTypes.areTimes(dataType)) 2 else 1)(query.atoms(atom).read.table -> column)
+      case _ => Nil
+    }
+
+  private def neededColumns(read: TableRead): Seq[Int] =
+    read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)
+
+  private def mostFrequent[T](items: Seq[T]): Seq[(T, Int)] =
+    items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
+
+  /** Every executor gets as many, unless the table is so small that some had better get none. */
+  private def shardsFor(table: LaidOutTable, cluster: ClusterSize): Int = {
+    def holding(rows: Long) = (table.rows + rows - 1) / rows
+    val wanted = holding(SmallestShardRows).min(cluster.cores).max(holding(shardRows(table, cluster))).max(1).toInt
+    if (wanted <= cluster.executors) wanted
+    else (wanted + cluster.executors - 1) / cluster.executors * cluster.executors
+  }
+
+  private def shardRows(table: LaidOutTable, cluster: ClusterSize): Long =
+    (cluster.shardBytes / table.census.rowBytes).toLong.min(LargestShardRows).max(1)
+
+  /** Those that would unbalance the executors, or make a shard too large to build. */
+  private def heavyKeys(tables: Seq[LaidOutTable], cluster: ClusterSize, conf: HypercubeConf): Array[Long] = {
+    val largest = tables.map(_.rows).max
+    val weighed = for {
+      table <- tables
+      ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size
+      rows = bytes / table.census.rowBytes
+      limit = (largest / 4 / cluster.executors).min(4 * shardRows(table, cluster)).max(SmallestShardRows)
+      if bytes > cluster.shardBytes || rows > (if (conf.features.eager) (table.rows / 8).max(2) else limit)
+    } yield key -> bytes
+    weighed
+      .sortBy { case (key, bytes) => (-bytes, key) }
+      .map(_._1)
+      .distinct
+      .take(LayoutSpec.MOST_HEAVY_KEYS)
+      .sorted
+      .toArray
+  }
+}

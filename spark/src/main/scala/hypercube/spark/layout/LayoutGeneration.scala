@@ -1,0 +1,422 @@
+package hypercube.spark.layout
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
+import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
+
+import scala.collection.mutable
+import scala.concurrent.ExecutionContext
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.{Failure, Success}
+
+import hypercube.core.layout.{CopyDegrees, KeyDegrees, LocalLayout, ShardAssignment}
+import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import hypercube.spark.ledger.QueryListener
+import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorCommand, MessageSerializer, RequestHandler}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.hypercube.PeerAddress
+import org.slf4j.LoggerFactory
+
+/** A layout is gone from the executors, or could not be built there. It can be built again. */
+private[layout] class LayoutLostException(reason: String) extends RuntimeException(reason)
+
+/** A building broke off after its rows had begun to move. A lost member cannot say how many had, so they all count. */
+private[spark] final class BrokenBuildingException(reason: String, rows: Long) extends LayoutLostException(reason) {
+  private val uncounted = new AtomicLong(rows)
+
+  /** Only the first caller gets them. */
+  def takeRows(): Long = uncounted.getAndSet(0)
+}
+
+/**
+ * A layout on a fixed set of executors. It ends for good when one of them is lost or cannot reach another, and whatever
+ * was under way on it then fails with a [[LayoutLostException]]. The members keep their shards for the next generation.
+ *
+ * @param reductions numbers them through all the generations
+ * @param onHalt is run once it has ended with its shards kept
+ */
+private[spark] final class LayoutGeneration(
+    runtime: DriverRuntime,
+    definition: LayoutDefinition,
+    val executors: Seq[String],
+    roster: LayoutRoster,
+    reductions: AtomicLong,
+    onHalt: Runnable)
+    extends RequestHandler
+    with CoverCache.Host {
+  val id: Int = runtime.scheduler.newShuffleId()
+
+  val covers = new CoverCache(this, SemiJoinReducer.coverBytes(definition.workingBytes))
+
+  private val loss = new AtomicReference[LayoutLostException]
+  private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
+  private val knownDegrees = new ConcurrentHashMap[(Int, Int), CompletableFuture[KeyDegrees]]
+  private val accounted = mutable.Set(id)
+  private val openReductions = ConcurrentHashMap.newKeySet[Long]
+  private val superseded = new CompletableFuture[Unit]
+  private val isClosed = new AtomicBoolean
+  private val coverBytes = new AtomicLong
+  private val unreportedCost = new AtomicReference[Option[LayoutCost]](None)
+
+  private var movedRows = 0L
+
+  @volatile private var isBuilt = false
+  @volatile private var isDraining = false
+  @volatile private var cores = Seq.empty[Int]
+  @volatile private var placement: ShardPlacement = _
+  @volatile private var digests = IndexedSeq.empty[LocalLayout.ShardDigest]
+  @volatile private var summaries = Seq.empty[LocalLayout.TableSummary]
+
+  @volatile private var sampled = Seq.empty[ColumnarRows]
+
+  /** By table, once it is built. */
+  def samples: Seq[ColumnarRows] = sampled
+
+  def members: Seq[PeerAddress] = placement.members
+
+  def assignment: ShardAssignment = placement.assignment
+
+  /** By member, as they were last measured. */
+  def speeds: Seq[Double] = executors.lazyZip(cores).map(roster.speedOf(_) * _)
+
+  /** By table, once it is built. */
+  def tables: Seq[LocalLayout.TableSummary] = summaries
+
+  def isLost: Boolean = loss.get != null
+
+  /** Runs the action once it has ended or has an heir, which may be now. */
+  def whenSuperseded(action: Runnable): Unit = superseded.thenRunAsync(action)
+
+  /** Whether the members still have their shards. */
+  def canBeInherited: Boolean = isBuilt && !isClosed.get
+
+  /** Returns when every member has its shards. Those that it has from the predecessor are not built again. */
+  def build(predecessor: Option[LayoutGeneration]): Unit = try {
+    val start = System.nanoTime
+    runtime.open(id, this)
+    watchExecutors()
+    open(predecessor)
+    val scans = definition.tables.filter(_ => placement.lacksShards).map(table => scansOf(table.copies, table.scan))
+    val inherited = placement.inherited
+    movedRows =
+      definition.movedRows - predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
+    val built = askAll[BuiltLayout] { member =>
+      val own = scans.map(_(member))
+      LayoutCommand.Build(
+        definition.spec,
+        own,
+        inherited,
+        placement.shipped,
+        definition.workingBytes,
+        definition.settings)
+    }
+    digests = built.flatMap(_.digests).sortBy(_.shard).toIndexedSeq
+    predecessor.filter(_.digests != digests && !(inherited.isEmpty && placement.shipped.isEmpty)).foreach { before =>
+      // Its twins would no longer be those that the inherited shards name.
+      before.lose("A shard came out differently when it was built again")
+      throw new IllegalStateException("A shard came out differently when it was built again")
+    }
+    val described = definition.tables.indices.map(table => describe(definition.tables(table).copies, built, table))
+    summaries = described.map(_._1)
+    sampled = described.map(_._2)
+    val keptCovers = predecessor.filter(_.digests == digests).fold(0)(before => covers.inherit(before.covers))
+    account(id, built)
+    predecessor.foreach(before => before.forget(before.id))
+    val seconds = (System.nanoTime - start) / 1e9
+    val networkBytes = built.map(_.networkBytes).sum + coverBytes.get
+    unreportedCost.set(Some(LayoutCost(movedRows, networkBytes, built.map(_.bytes).sum, seconds)))
+    isBuilt = true
+    LayoutGeneration.log.info(
+      f"Generation $id of a layout took $seconds%.2f s on ${executors.size} executors. It kept ${inherited.cardinality} " +
+        f"of ${assignment.shards} shards and $keptCovers covering queries, shipped ${placement.shipped.cardinality}, and " +
+        f"moved $movedRows%,d rows. The slowest executor has ${speeds.min / speeds.max}%.2f of the speed of the fastest")
+  } catch {
+    case failure: Exception =>
+      lose(Option(failure.getCause).getOrElse(failure).getMessage)
+      val reason = s"The layout could not be built: ${loss.get.getMessage}"
+      throw if (movedRows > 0) new BrokenBuildingException(reason, movedRows) else loss.get
+  }
+
+  def locate(reduction: Long, atom: Int, columns: Array[Int]): SurvivorLocation =
+    SurvivorLocation(SurvivorSet(id, reduction, atom, columns), members, assignment)
+
+  /** Tells the operator if memory, and not the cores, limits the reductions. */
+  def logWaiting(): Unit = ask[Array[Int]](0, LayoutCommand.CountWaiting).thenAccept { waiting =>
+    if (waiting.sum > 0) {
+      LayoutGeneration.log.info(s"${waiting(0)} reductions wait for memory for bitmaps, and ${waiting(1)} for masks")
+    }
+  }
+
+  /** By member, the time that its threads have spent on passes. */
+  def busyNanos(): CompletableFuture[Seq[Long]] = {
+    val replies = executors.indices.map(ask[Long](_, LayoutCommand.BusyTime))
+    CompletableFuture.allOf(replies: _*).thenApply(_ => replies.map(_.join()))
+  }
+
+  /** What its building moved. */
+  def builtRows: Long = movedRows
+
+  /** Only the first caller gets it. */
+  def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)
+
+  /**
+   * Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come.
+   *
+   * @param isCharged whether a query has already been charged for the rows
+   */
+  def add(copies: TableCopies, rows: RDD[ColumnarRows], isCharged: Boolean): (Int, CompletableFuture[AddedTable]) = {
+    val table = runtime.scheduler.newShuffleId()
+    accounted.synchronized(accounted += table)
+    val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
+      ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan))
+    }
+    val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
+      val built = replies.map(_.join())
+      val (summary, sample) = describe(copies, built, 0)
+      account(table, built)
+      AddedTable(
+        table,
+        summary,
+        sample,
+        built.map(_.bytes).sum,
+        if (isCharged) 0 else summary.rows * copies.keys.size,
+        built.map(_.networkBytes).sum,
+        copies.table.isComputed)
+    }
+    replies.foreach(_.whenComplete((_, failure) => if (failure != null) outcome.completeExceptionally(failure)))
+    outcome.whenComplete((_, failure) => if (failure != null) drop(table))
+    table -> outcome
+  }
+
+  def drop(table: Int): Unit = {
+    if (!isLost) executors.indices.foreach(ask[Unit](_, LayoutCommand.DropTable(table)))
+    forget(table)
+    closeIfDrained()
+  }
+
+  /**
+   * The reduction's number, and its result to come.
+   *
+   * @param addedTables those that the plan numbers on from the layout's own
+   */
+  def reduce(plan: ReductionPlan, addedTables: Seq[Int] = Nil): (Long, CompletableFuture[ReductionResult]) = {
+    val reduction = reductions.incrementAndGet()
+    reduction -> reduceAs(reduction, plan, addedTables)
+  }
+
+  /** @param reduction a number that only earlier generations have used */
+  def reduceAs(reduction: Long, plan: ReductionPlan, addedTables: Seq[Int]): CompletableFuture[ReductionResult] = {
+    openReductions.add(reduction)
+    ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables))
+  }
+
+  /** Has the members take over the survivors of the predecessor's covering queries. Gives those that are whole. */
+  def inheritCovers(finished: Seq[Long]): CompletableFuture[Set[Long]] = {
+    val command = LayoutCommand.InheritCovers(reductions.incrementAndGet(), finished.toArray, placement.coverSources)
+    val replies = executors.indices.map(ask[(Array[Long], Long)](_, command))
+    // The others would wait for ever for a member that has failed.
+    replies.foreach(_.whenComplete((_, failure) => if (failure != null) halt(failure.getMessage)))
+    CompletableFuture.allOf(replies: _*).thenApply { _ =>
+      coverBytes.addAndGet(replies.map(_.join()._2).sum)
+      replies.head.join()._1.toSet
+    }
+  }
+
+  /** By atom, the bytes of the strings that the survivors of a reduction which has ended have in these columns. */
+  def stringBytes(reduction: Long, columns: Map[Int, Array[Int]], query: QueryListener): Map[Int, Long] = {
+    val atoms = columns.keys.toArray
+    val bytes =
+      if (atoms.isEmpty) Array.emptyLongArray
+      else {
+        val command = LayoutCommand.Measure(reduction, atoms, atoms.map(columns))
+        val sizes = ask[SemiJoinReducer.Sums](leaderOf(reduction), command).get()
+        query.sent(0, sizes.networkBytes)
+        sizes.figures
+      }
+    atoms.zip(bytes).toMap.withDefaultValue(0)
+  }
+
+  /** For each key, the survivors in each of its buckets. */
+  def countKeys(reduction: Long, trip: Int, keys: Seq[CountedKey], onSent: Long => Unit): Seq[Array[Long]] = {
+    val sums = ask[SemiJoinReducer.Sums](leaderOf(reduction), LayoutCommand.CountKeys(reduction, trip, keys)).get()
+    onSent(sums.networkBytes)
+    val starts = keys.scanLeft(0)(_ + _.buckets)
+    starts.zip(starts.tail).map { case (from, to) => sums.figures.slice(from, to) }
+  }
+
+  /** The members are asked once for each copy. */
+  def degrees(table: Int, copy: Int): CompletableFuture[KeyDegrees] = knownDegrees.computeIfAbsent(
+    table -> copy,
+    _ =>
+      executors.indices
+        .map(ask[CopyDegrees](_, LayoutCommand.Degrees(table, copy)))
+        .reduce((some, more) => some.thenCombine[CopyDegrees, CopyDegrees](more, _.and(_)))
+        .thenApply(_.all)
+  )
+
+  def holdFor(reduction: Long): Unit = openReductions.add(reduction)
+
+  def release(reduction: Long): Unit = {
+    if (!isLost) ask[Unit](leaderOf(reduction), LayoutCommand.Release(reduction, "The query has ended"))
+    openReductions.remove(reduction)
+    closeIfDrained()
+  }
+
+  /** Ends it, and frees the shards that no other generation has. */
+  def lose(reason: String): Unit = {
+    end(reason)
+    if (isClosed.compareAndSet(false, true)) {
+      forget(id)
+      tellAll(LayoutCommand.Close)
+    }
+  }
+
+  /** Ends it, and leaves the shards for the next generation. */
+  def halt(reason: String): Unit = if (!isBuilt || isDraining) lose(reason)
+  else if (end(reason)) {
+    tellAll(LayoutCommand.Halt)
+    onHalt.run()
+  }
+
+  /** As [[halt]], where the executors themselves seem alive. */
+  def cutOff(reason: String, suspects: Seq[String]): Unit = if (!isLost) {
+    if (suspects.forall(runtime.scheduler.executors)) roster.suspend(suspects)
+    halt(reason)
+  }
+
+  /** For a generation that has an heir. It is freed once its reductions and added tables have been released. */
+  def drain(): Unit = {
+    isDraining = true
+    superseded.complete(())
+    covers.close()
+    closeIfDrained()
+  }
+
+  override def answer(request: DriverRequest): Any = request match {
+    case DriverRequest.LayoutBroken(reason, suspects) => cutOff(reason, suspects)
+    case DriverRequest.RelaySurvivors(survivors, shard) =>
+      ask[Array[Byte]](assignment.owner(shard), LayoutCommand.Pack(survivors, shard)).asScala
+    case other => throw new IllegalArgumentException(s"$other is not for a layout")
+  }
+
+  private def open(predecessor: Option[LayoutGeneration]): Unit = {
+    val (addresses, ownCores) = askAll[(PeerAddress, Int)](_ => LayoutCommand.Listen).toVector.unzip
+    cores = ownCores
+    val heirs = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound).toSet
+    placement = ShardPlacement.of(definition.spec.shards, addresses, speeds, predecessor.map(_.placement), heirs)
+    askAll[Unit] { member =>
+      val earlier = predecessor.filter(_ => heirs(executors(member))).map(_.id)
+      LayoutCommand.Open(member, addresses, assignment, placement.deputies, definition.heapBytes, earlier)
+    }
+    askAll[Unit](_ => LayoutCommand.TryLinks)
+  }
+
+  /** Fails whatever is under way. Returns whether it had not ended before. */
+  private def end(reason: String): Boolean = loss.compareAndSet(null, new LayoutLostException(reason)) && {
+    openTables.foreach(forget)
+    superseded.complete(())
+    unanswered.forEach(_.completeExceptionally(loss.get))
+    true
+  }
+
+  private def openTables: Seq[Int] = accounted.synchronized(accounted.toSeq).filter(_ != id)
+
+  private def closeIfDrained(): Unit =
+    if (isDraining && (isLost || openReductions.isEmpty && openTables.isEmpty)) lose("The layout has moved")
+
+  private def tellAll(command: LayoutCommand): Unit =
+    runtime.tell(executors.toSet, ExecutorCommand.ForLayout(id, command))
+
+  /** The summary and the sample of one of the tables that the members have built. */
+  private def describe(copies: TableCopies, built: Seq[BuiltLayout], table: Int) = {
+    val summary = built.map(_.tables(table)).reduce(_.and(_))
+    if (summary.rows != copies.table.rows) {
+      throw new IllegalStateException(
+        s"A scan of ${copies.table.name} gave ${summary.rows} of ${copies.table.rows} rows")
+    }
+    val blocks = built.flatMap(_.samples(table)).map(TileBlock.of(_, 0))
+    summary -> TileBlockReader.read(blocks.asJava, copies.columns.indices.toArray, 0)
+  }
+
+  /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
+  private def account(part: Int, built: Seq[BuiltLayout]): Unit = accounted.synchronized {
+    val owner: Any = if (part == id) roster else part
+    if (accounted(part)) runtime.setLayoutBytes(part, owner, executors.zip(built.map(_.heapBytes)).toMap)
+  }
+
+  private def forget(part: Int): Unit = accounted.synchronized {
+    if (accounted.remove(part)) runtime.forgetLayoutBytes(part)
+  }
+
+  private def leaderOf(reduction: Long): Int = (reduction % executors.size).toInt
+
+  private def askAll[T](command: Int => LayoutCommand): Seq[T] = {
+    val replies = executors.indices.map(member => ask[T](member, command(member)))
+    replies.foreach(_.whenComplete((_, failure) => if (failure != null) lose(failure.getMessage)))
+    replies.map(_.get())
+  }
+
+  private def ask[T](member: Int, command: LayoutCommand): CompletableFuture[T] = {
+    val reply = new CompletableFuture[T]
+    unanswered.add(reply)
+    reply.whenComplete((_, _) => unanswered.remove(reply))
+    if (isLost) reply.completeExceptionally(loss.get)
+    else {
+      runtime
+        .ask(executors(member), ExecutorCommand.ForLayout(id, command))
+        .map(MessageSerializer.read[Either[LayoutFailure, T]])(ExecutionContext.parasitic)
+        .onComplete {
+          case Success(Right(result)) => reply.complete(result)
+          case Success(Left(LayoutFailure(reason, false, _))) =>
+            reply.completeExceptionally(new RuntimeException(reason))
+          case Success(Left(LayoutFailure(reason, true, suspects))) => cutOff(reason, suspects)
+          case Failure(cause) => halt(s"Executor ${executors(member)} did not answer: $cause")
+        }(ExecutionContext.parasitic)
+    }
+    reply
+  }
+
+  private def watchExecutors(): Unit = if (!isLost) {
+    if (runtime.context.isStopped) lose("Spark was stopped")
+    else executors.filterNot(runtime.scheduler.executors).foreach(executor => halt(s"Executor $executor was lost"))
+    CompletableFuture
+      .delayedExecutor(LayoutGeneration.WatchMillis, TimeUnit.MILLISECONDS, _.run())
+      .execute(() => watchExecutors())
+  }
+
+  /** By member. */
+  private def scansOf(copies: TableCopies, scan: RDD[ColumnarRows]): Seq[TableScan] = {
+    val partitions = scan.partitions
+    val splits = placement.deal(partitions.length, runtime.scheduler.preferredHosts(scan, _))
+    val rdd = MessageSerializer.write(scan)
+    val keys = copies.keys.map(_.word(copies.columnOf(_).get))
+    splits.map(own => TableScan(rdd, own.map(split => split -> MessageSerializer.write(partitions(split))).toMap, keys))
+  }
+}
+
+private[spark] object LayoutGeneration {
+  private val WatchMillis = 100L
+  private val log = LoggerFactory.getLogger(classOf[LayoutGeneration])
+}
+
+/** A table that has been added to one generation of a layout, with a few of its rows. */
+private[layout] final case class AddedTable(
+    id: Int,
+    summary: LocalLayout.TableSummary,
+    sample: ColumnarRows,
+    memoryBytes: Long,
+    movedRows: Long,
+    networkBytes: Long,
+    isComputed: Boolean) {
+  private val isReported = new AtomicBoolean
+
+  /** Only the first call counts. Appended rows count as the layout's own. */
+  def reportTo(query: QueryListener): Unit = if (!isReported.getAndSet(true)) {
+    if (isComputed) query.moved(movedRows)
+    query.sent(if (isComputed) 0 else movedRows, networkBytes)
+  }
+}
+
+/** What one building of a layout moved and took. */
+private[layout] final case class LayoutCost(rows: Long, networkBytes: Long, memoryBytes: Long, seconds: Double)

@@ -1,0 +1,158 @@
+package hypercube.spark.layout
+
+import java.util.BitSet
+
+import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout, ShardAssignment}
+import hypercube.core.reduce.ReductionPlan
+import hypercube.spark.runtime.codegen.SessionSettings
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.hypercube.PeerAddress
+
+/** What the driver asks of a member of a layout. The answer is a `Right` with the result, or a `Left` with a [[LayoutFailure]]. */
+sealed trait LayoutCommand extends Serializable
+
+object LayoutCommand {
+
+  /** Answered with the executor's [[PeerAddress]] and the number of its cores. */
+  case object Listen extends LayoutCommand
+
+  /**
+   * Makes the executor a member. Every member must have answered before any is told to build.
+   *
+   * @param heapBytes the most of its heap that the layout may hold
+   * @param deputies by shard, the member that backs up the survivors of covering queries
+   * @param predecessor the generation that it inherits from, unless this executor has nothing of that
+   */
+  final case class Open(
+      self: Int,
+      members: Seq[PeerAddress],
+      assignment: ShardAssignment,
+      deputies: Array[Int],
+      heapBytes: Long,
+      predecessor: Option[Int])
+      extends LayoutCommand
+
+  /** Goes to every member. Answered once it has heard from all the others, so that one that is cut off costs no rows. */
+  case object TryLinks extends LayoutCommand
+
+  /**
+   * Answered with a [[BuiltLayout]].
+   *
+   * @param inherited the shards that their owners have from the predecessor
+   * @param shipped those that other members have from it
+   */
+  final case class Build(
+      spec: LayoutSpec,
+      tables: Seq[TableScan],
+      inherited: BitSet,
+      shipped: BitSet,
+      workingBytes: Long,
+      settings: SessionSettings)
+      extends LayoutCommand
+
+  /**
+   * Goes to every member, which takes over the survivors of these covering queries from the predecessor. Answered with
+   * those of which nothing is missing, and the bytes that the member has sent.
+   *
+   * @param id names its steps in the exchange, and is taken from the reductions' numbers
+   * @param sources by shard, a member that has them
+   */
+  final case class InheritCovers(id: Long, reductions: Array[Long], sources: Array[Int]) extends LayoutCommand
+
+  /** Answered with the nanoseconds that the member's threads have spent on passes. */
+  case object BusyTime extends LayoutCommand
+
+  /** Says that a large layout will soon be built. It is for no generation in particular. */
+  case object WarmUp extends LayoutCommand
+
+  /** Goes to the first member. Answered with how many reductions wait for memory for bitmaps, and for masks. */
+  case object CountWaiting extends LayoutCommand
+
+  /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
+  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
+
+  /** Goes to every member. It also stops a table that is still being laid out. */
+  final case class DropTable(id: Int) extends LayoutCommand
+
+  /**
+   * Goes to one member, which tells the others. Answered with the reduction's result.
+   *
+   * @param addedTables those that the plan numbers on from the layout's own
+   */
+  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int]) extends LayoutCommand
+
+  /** Goes to the member that was told to reduce, which tells the others. */
+  final case class Release(id: Long, reason: String) extends LayoutCommand
+
+  /** Goes the same way, once for a reduction at most. Answered with the sizes of its survivors' strings. */
+  final case class Measure(id: Long, atoms: Array[Int], columns: Array[Array[Int]]) extends LayoutCommand
+
+  /**
+   * Goes the same way. Answered with the survivors in each bucket of each key, and the bytes that adding them up has sent.
+   *
+   * @param trip counts these for the reduction, from 1
+   */
+  final case class CountKeys(id: Long, trip: Int, keys: Seq[CountedKey]) extends LayoutCommand
+
+  /** Goes to every member. Answered with the `CopyDegrees` of its shards. */
+  final case class Degrees(table: Int, copy: Int) extends LayoutCommand
+
+  /** Answered with the blocks of one shard's survivors. */
+  final case class Pack(survivors: SurvivorSet, shard: Int) extends LayoutCommand
+
+  /** Ends all the member's work, but keeps what a later generation can inherit. */
+  case object Halt extends LayoutCommand
+
+  case object Close extends LayoutCommand
+}
+
+/**
+ * A key by whose buckets an atom's survivors are to be counted.
+ *
+ * @param columns the layout's, which the word is bound to
+ */
+final case class CountedKey(atom: Int, columns: Array[Int], word: Expression, buckets: Int)
+
+/**
+ * One member's part in reading a table for a layout.
+ *
+ * @param rdd the serialised scan
+ * @param splits the member's, each with its serialised partition
+ * @param keys by copy
+ */
+final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys: Seq[Expression])
+
+/**
+ * @param samples by table, blocks of a few of its rows
+ * @param heapBytes the part of its bytes that is not in files
+ */
+final case class BuiltLayout(
+    tables: Seq[LocalLayout.TableSummary],
+    samples: Seq[Seq[Array[Byte]]],
+    digests: Seq[LocalLayout.ShardDigest],
+    bytes: Long,
+    heapBytes: Long,
+    networkBytes: Long)
+
+/**
+ * @param isLayoutLost whether the layout has failed, and not just the command
+ * @param cutOff as in [[DriverRequest.LayoutBroken]], since either may reach the driver first
+ */
+final case class LayoutFailure(reason: String, isLayoutLost: Boolean, cutOff: Seq[String])
+
+/**
+ * An atom's survivors, as one building of a layout has them.
+ *
+ * @param columns the layout's columns that are wanted
+ */
+final case class SurvivorSet(
+    generation: Int,
+    reduction: Long,
+    atom: Int,
+    columns: Array[Int],
+    keys: KeySelection = KeySelection.ALL)
+
+/** Which executors hold the survivors. */
+final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress], assignment: ShardAssignment) {
+  def ownerOf(shard: Int): PeerAddress = members(assignment.owner(shard))
+}

@@ -1,0 +1,184 @@
+package hypercube.spark.layout.reduction
+
+import java.util.concurrent.{CompletableFuture, ExecutionException, TimeoutException, TimeUnit}
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Try}
+
+import hypercube.core.layout.KeySelection
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import hypercube.core.vector.RowBatch
+import hypercube.spark.exec.cell.CellAccount
+import hypercube.spark.layout.{SurvivorLocation, SurvivorSet}
+import hypercube.spark.runtime.{DriverRequest, ExecutorRuntime}
+import hypercube.spark.runtime.columnar.Batches
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
+import org.apache.spark.sql.types.DataType
+
+/**
+ * Brings a task one atom's survivors from some shards of a layout.
+ *
+ * If the layout is lost meanwhile, the task waits while the driver has it built and the query reduced again. That gives
+ * the same survivors in the same shards, so what has already arrived is kept.
+ *
+ * @param handler the driver's number for the reduction
+ * @param planned the survivors as the query was planned by them. While they last, a member need not ask the driver
+ */
+final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelection, task: TaskContext) {
+  private val runtime = ExecutorRuntime.here
+
+  /** Once a member has failed or is slow to answer, only the driver knows whether the survivors still are where they were. */
+  private var hasDoubts = false
+  private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
+  private var remoteRows = 0L
+  private var networkBytes = 0L
+
+  /** A chunk at a time. A shard that is here is read as the chunks are wanted, and is never packed. */
+  def chunks(shard: Int): Iterator[ColumnarRows] =
+    locate().flatMap(location => runtime.layouts.local(location.survivors, shard)).getOrElse(fetched(shard))
+
+  /** A shard that is here is not copied at all: the batches refer to its packed columns. */
+  def batches(shard: Int, types: Seq[DataType]): Iterator[RowBatch] = {
+    val own = for {
+      set <- locate().map(_.survivors)
+      rows <- runtime.layouts.onHeap(set, shard)(_.survivingRows(set, shard))
+    } yield rows.batches(set.columns, (column, place) => Batches.source(column, types(place))).asScala
+    own.getOrElse(fetched(shard).flatMap(Batches.fromColumnar(_, types)))
+  }
+
+  def areHere(shards: Seq[Int]): Boolean =
+    locate().exists(location => shards.forall(shard => runtime.peers.isHere(location.ownerOf(shard))))
+
+  /**
+   * For a heavy key, which has a few rows in each of perhaps thousands of shards. A round trip for each would take seconds,
+   * so it asks for more shards at once as long as their rows take little memory.
+   */
+  def inWaves(shards: Seq[Int]): Iterator[ColumnarRows] =
+    Iterator
+      .unfold((shards, 1)) { case (left, width) =>
+        Option.when(left.nonEmpty) {
+          val blocks = take(left.take(width))
+          val isSmall = blocks.map(_.header.length.toLong).sum * SurvivorFetcher.WaveGrowth <= SurvivorFetcher.WaveBytes
+          blocks -> (left.drop(width), if (isSmall) width * SurvivorFetcher.WaveGrowth else width)
+        }
+      }
+      .flatMap(_.iterator.map(block => read(Seq(block))))
+
+  private def fetched(shard: Int): Iterator[ColumnarRows] = inWaves(Seq(shard))
+
+  private def take(shards: Seq[Int]): Seq[TileBlock] = {
+    val rows = if (areHere(shards)) 0L else countRemote(shards)
+    if (rows > 0) runtime.ask[Any](handler, DriverRequest.ChargeShards(planned.atom, keys, shards.toVector, rows))
+    fetch(shards)
+    report(remoteRows - rows)
+    shards.flatMap(arrived.remove(_).get)
+  }
+
+  /** The driver does not know how many survivors a shard has. Blocks without columns tell that, and move no row. */
+  private def countRemote(shards: Seq[Int]): Long = {
+    val counter = new SurvivorFetcher(handler, planned.copy(columns = Array.empty), keys, task)
+    counter.hasDoubts = hasDoubts
+    counter.fetch(shards)
+    hasDoubts = counter.hasDoubts
+    networkBytes += counter.networkBytes
+    counter.remoteRows
+  }
+
+  /** All in one chunk. They are charged before they move, unless they have no account because none can move. */
+  def all(shards: Seq[Int], account: Option[CellAccount]): ColumnarRows = {
+    def fetchAll() = {
+      fetch(shards)
+      report(if (account.exists(_.isOfACell)) 0 else remoteRows - account.fold(0L)(_.rows))
+      arrived.values.flatten.toSeq
+    }
+    read(account.fold(fetchAll()) { own =>
+      if (!own.isOfACell) own.declineIfUnsafe(task)
+      own.keptOr(task)(fetchAll())
+    })
+  }
+
+  private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, planned.columns.indices.toArray, 0)
+
+  private def report(rowsBeyondCharge: Long): Unit = if (networkBytes > 0 || rowsBeyondCharge != 0) {
+    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(rowsBeyondCharge, networkBytes))
+    remoteRows = 0
+    networkBytes = 0
+  }
+
+  @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
+    locate().fold(pause())(fetchFrom(_, shards))
+    fetch(shards.filterNot(arrived.contains))
+  }
+
+  private def pause(): Unit =
+    if (runtime.ask[Boolean](handler, DriverRequest.AwaitSurvivors(task.taskAttemptId())))
+      Thread.sleep(SurvivorFetcher.PollMillis)
+    else SparkSchedulerState.decline(task)
+
+  /** None while the survivors are being computed again. */
+  private def locate(): Option[SurvivorLocation] = {
+    SparkSchedulerState.stopIfKilled(task)
+    runtime.layouts
+      .locate(planned)
+      .filterNot(_ => hasDoubts)
+      .orElse(runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(planned.atom)))
+      .map(location => location.copy(survivors = location.survivors.copy(columns = planned.columns, keys = keys)))
+  }
+
+  /** The task's own executor comes last, since its shards are packed on this thread. */
+  private def fetchFrom(location: SurvivorLocation, shards: Seq[Int]): Unit = {
+    val requests = runtime.survivors
+      .route(location, shards)
+      .toSeq
+      .sortBy { case (member, _) => runtime.peers.isHere(member) }
+      .map { case (member, own) => (member, own, runtime.survivors.fetch(member, location, own.toArray)) }
+    for ((member, own, reply) <- requests; outcome <- await(reply, location)) {
+      outcome.map(keep(location, own, _)).failed.foreach(reportUnreadable(location, member, _))
+    }
+  }
+
+  private def keep(location: SurvivorLocation, shards: Seq[Int], fetched: FetchedSurvivors): Unit = {
+    val byShard = fetched.packed.toSeq.flatMap(SurvivorFetcher.blocksIn).groupBy(_.header.tile)
+    arrived ++= shards.map(shard => shard -> byShard.getOrElse(shard, Nil))
+    val remote = shards.filterNot(shard => runtime.peers.isHere(location.ownerOf(shard)))
+    remoteRows += remote.flatMap(arrived).map(_.header.rows.toLong).sum
+    networkBytes += fetched.networkBytes
+  }
+
+  private def reportUnreadable(location: SurvivorLocation, asked: PeerAddress, cause: Throwable): Unit = {
+    hasDoubts = true
+    val member = Option(ExceptionUtils.throwableOfType(cause, classOf[SurvivorTransport.OwnerFailedException]))
+      .fold(asked)(_.owner)
+    val reason = s"Executor ${member.executor} gave no survivors: ${ExceptionUtils.getRootCauseMessage(cause)}"
+    runtime.ask[Any](handler, DriverRequest.SurvivorsUnreadable(location.survivors, member.executor, reason))
+  }
+
+  /** None once the driver has given these survivors up, since a frozen executor sends no error. */
+  @tailrec private def await(
+      reply: CompletableFuture[FetchedSurvivors],
+      location: SurvivorLocation): Option[Try[FetchedSurvivors]] =
+    Try(reply.get(SurvivorFetcher.SilenceMillis, TimeUnit.MILLISECONDS)) match {
+      case Failure(_: TimeoutException) =>
+        hasDoubts = true
+        if (locate().exists(_.survivors.generation == location.survivors.generation)) await(reply, location) else None
+      case Failure(failed: ExecutionException) => Some(Failure(failed.getCause))
+      case outcome => Some(outcome)
+    }
+}
+
+private[spark] object SurvivorFetcher {
+  private val PollMillis = 50L
+  private val SilenceMillis = 400L
+  private val WaveGrowth = 4
+  private val WaveBytes = 16L << 20
+
+  def blocksIn(bytes: Array[Byte]): Seq[TileBlock] = Seq.unfold(0) { offset =>
+    Option
+      .when(offset < bytes.length)(TileBlock.of(bytes, offset))
+      .map(block => block -> (offset + block.header.length))
+  }
+}

@@ -1,0 +1,34 @@
+package hypercube.spark.ledger
+
+import scala.jdk.OptionConverters._
+
+import hypercube.core.plan.GridPlanner
+import hypercube.spark.exec.BroadcastExecution
+import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
+import org.apache.spark.sql.classic.SparkSession
+
+/** How often a broadcast and a grid may move one row, and the most cells of that grid. */
+private[spark] final case class MostCopies(ofABroadcast: Int, ofAGrid: Int, cells: Int) {
+  def exceed(other: MostCopies): Boolean = ofABroadcast > other.ofABroadcast || ofAGrid > other.ofAGrid
+}
+
+private[spark] object MostCopies {
+
+  /** A gateway knows them. It may hold the executors of only some, and be given the others while a query runs. */
+  private val Machines = "spark.hypercube.gateway.machines"
+
+  /**
+   * For the whole cluster, or else for the given workers, so that a bound does not depend on the executors of the moment.
+   * A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again.
+   */
+  def of(session: SparkSession): MostCopies = {
+    val runtime = DriverRuntime.of(session.sparkContext)
+    val workers = HypercubeSettings.tuning(session.sessionState.conf).workers
+    val machines = if (runtime.context.isLocal) 1 else session.sessionState.conf.getConfString(Machines, "1").trim.toInt
+    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(machines).max(1))
+    MostCopies(
+      BroadcastExecution.copies(runtime, machines).max(workers.fold(0)(_ + 1)),
+      if (runtime.context.isLocal) cells else 2 * cells,
+      cells)
+  }
+}

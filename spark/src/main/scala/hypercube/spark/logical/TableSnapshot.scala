@@ -1,0 +1,43 @@
+package hypercube.spark.logical
+
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
+
+/**
+ * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
+ * only tables of the same rows have, and `hypercube.rows`. Its scans may skip rows and columns, but must leave all
+ * filters, limits and aggregates for Spark to apply.
+ *
+ * Rows that a query computes and stores are such a table too, for that query. Their number is a guess until then.
+ *
+ * @param columns the table's own, and last its [[RowOrigins]] if it has them
+ * @param relation none for computed rows
+ */
+final case class TableSnapshot(id: String, rows: Long)(
+    val columns: Seq[Attribute],
+    val relation: Option[DataSourceV2Relation]) {
+  def isComputed: Boolean = relation.isEmpty
+
+  def name: String = relation.fold("computed rows")(own => own.identifier.fold(own.name)(_.name))
+
+  /** The place among [[columns]] of a column that a scan gives whole. */
+  def ordinalOf(column: Attribute): Option[Int] =
+    Some(columns.indexWhere(own => own.name == column.name && own.dataType == column.dataType)).filter(_ >= 0)
+}
+
+object TableSnapshot {
+  def of(plan: LogicalPlan): Option[TableSnapshot] = plan match {
+    case scan: DataSourceV2ScanRelation => of(scan.relation)
+    case relation: DataSourceV2Relation =>
+      val properties = relation.table.properties
+      lazy val origins = RowOrigins.exposedBy(relation)
+      for {
+        id <- Option(properties.get("hypercube.snapshot"))
+        rows <- Option(properties.get("hypercube.rows"))
+        columns = relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
+        if columns.size == relation.table.columns.length
+      } yield TableSnapshot(id, rows.toLong)(columns ++ origins.map(_._2), Some(origins.fold(relation)(_._1)))
+    case _ => None
+  }
+}

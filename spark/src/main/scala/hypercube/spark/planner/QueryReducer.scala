@@ -1,0 +1,399 @@
+package hypercube.spark.planner
+
+import java.util.concurrent.ExecutionException
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Using
+import scala.util.control.NonFatal
+
+import hypercube.core.reduce._
+import hypercube.spark.layout.{
+  AppendedRows,
+  BrokenBuildingException,
+  ClusterLayout,
+  LayoutCache,
+  LayoutDefinition,
+  LayoutDesigner,
+  LayoutGeneration,
+  TemporaryTable
+}
+import hypercube.spark.layout.reduction.{
+  QueryTables,
+  Reduction,
+  ReductionPlanner,
+  ScalarSubqueries,
+  ScanRemarks,
+  SmallTableFilters,
+  SurvivorScan,
+  SurvivorService,
+  Survivors
+}
+import hypercube.spark.ledger.{QueryListener, ReductionProgress}
+import hypercube.spark.logical.{CubeJoin, SharedSubplan, UnsharedChoices}
+import hypercube.spark.logical.scans.{OpenBlock, OpenedPlan, PossibleErrors, ScanGraph, WantedGroups}
+import hypercube.spark.query.BatchLookahead
+import hypercube.spark.runtime.{DriverRuntime, HypercubeConf}
+import hypercube.spark.runtime.codegen.SessionSettings
+import hypercube.spark.runtime.scope.{PlanningLimit, QueryScope}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.hypercube.PlanInternals
+
+/**
+ * Reduces the scans of one query, and gives its plan over what is left.
+ *
+ * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
+ * query reads its tables itself.
+ *
+ * @param mostRows bounds the rows of a plan over survivors
+ */
+private[spark] final class QueryReducer(
+    session: SparkSession,
+    scope: QueryScope,
+    conf: HypercubeConf,
+    listener: QueryListener,
+    mostRows: LogicalPlan => Double) {
+  private val runtime = DriverRuntime.of(session.sparkContext)
+  private val cache = LayoutCache.of(session.sparkContext)
+  private val batch = cache.batchOf(session)
+  private val hasPriority = batch.exists(_.hasPriority)
+  private val settings = SessionSettings.of(session)
+  private val progress = new ReductionProgress
+
+  /** @param opened by [[OpenedPlan]] */
+  def reduce(opened: LogicalPlan): Option[ReducedPlan] = {
+    val graph = ScanGraph.hopedFor(opened)
+    Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
+      val outcome = reduce(opened, graph)
+      outcome.left.foreach(_.foreach(progress.declined))
+      outcome.toOption
+    }
+  }
+
+  /** The reduced plan, or a note on why there is none if that may surprise. */
+  private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
+    for {
+      layout <- layoutFor(opened).filterOrElse(found => mayHelp(graph, found) || hasGrown(graph, found), None)
+      folded =
+        if (listener.canTellEstimate) new ScalarSubqueries(session, scope, listener).foldedInto(opened) else opened
+      reduced <- Using.resource(layout.use(hasPriority)) { _ =>
+        val (split, appended) = layout.appends.split(session, folded)
+        reduce(split, appended, layout, QueryReducer.Tries, isRepeat = false)
+      }
+    } yield reduced
+  } catch {
+    case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
+  } finally progress.end()
+
+  private def hasGrown(graph: ScanGraph, layout: ClusterLayout): Boolean =
+    graph.atoms.exists(atom => layout.appends.to(atom.read.table).isDefined)
+
+  private def mayHelp(graph: ScanGraph, layout: ClusterLayout): Boolean =
+    isOfUse(new ReductionPlanner(graph, layout, layout.definition, settings)) ||
+      LayoutDesigner.temporaryCopies(graph, layout.definition).nonEmpty
+
+  /** A batch's query reads the layout in any case, since that is far cheaper than its tables' files. */
+  private def isOfUse(planner: ReductionPlanner): Boolean = planner.isOfUse || batch.isDefined && planner.readsLayout
+
+  /** Only a query of a batch waits for a layout. */
+  private def layoutFor(opened: LogicalPlan): Either[Option[String], ClusterLayout] = batch match {
+    case Some(own) =>
+      var chosen: Either[String, ClusterLayout] = null
+      progress.awaitingLayout()
+      listener.heldBack { chosen = own.layout(choose) }
+      chosen
+        .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
+        .filterOrElse(cache.keep(_, hasPriority), "other batches are using the memory for layouts")
+        .left
+        .map(Some(_))
+    case None => cache.readyForOrBefore(OpenedPlan.tablesOf(opened).toSet).toRight(None)
+  }
+
+  private def choose(joins: Seq[ScanGraph]): Either[String, ClusterLayout] =
+    try cache.layoutFor(session, joins, conf)
+    catch {
+      case NonFatal(failure) =>
+        scope.failIfStopped()
+        Left(s"the batch's tables could not be sampled: ${failure.getMessage.linesIterator.next()}")
+    }
+
+  @tailrec private def reduce(
+      opened: LogicalPlan,
+      appended: Seq[AppendedRows],
+      layout: ClusterLayout,
+      tries: Int,
+      isRepeat: Boolean): Either[Option[String], ReducedPlan] = {
+    val outcome =
+      try {
+        layout.tellTo(listener.layouts)
+        if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout()
+        val generation =
+          if (batch.isDefined) Some(awaitGeneration(layout)) else layout.readyWithin(listener.layouts)
+        progress.end()
+        Right(for {
+          built <- generation.toRight(None)
+          errors = possibleErrors(layout.definition, built)
+          graph = new SmallTableFilters(ScanGraph.of(opened, errors), layout, settings).result
+          _ <- Either.cond(
+            listener.canTellEstimate || LayoutDesigner.temporaryCopies(graph, layout.definition).isEmpty,
+            (),
+            Some("an input would have to be computed before the query has its estimate")
+          )
+          grown = appended.map(layout.appends.tableOf(session, _, built))
+          fewRows = if (ProbeOrder.isAllowedIn(session)) conf.fewRows else Long.MaxValue
+          tables = QueryTables.of(opened, graph, grown, layout, built, scope, listener, fewRows)
+          options = new JoinOptions(session, conf, layout)
+          copies = options.copiesFor(opened, tables.definition)
+          planner = new ReductionPlanner(graph, layout, tables.definition, settings, Some(copies))
+          _ <- Either.cond(isOfUse(planner) || tables.hasStageInPlace, (), tables.notes.lastOption)
+          reduced <- reduceOn(opened, planner, options, errors, tables, layout, built, isRepeat)
+        } yield reduced)
+      } catch {
+        case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting =>
+          Left(lost.getCause)
+      }
+    outcome match {
+      case Right(decided) => decided
+      case Left(loss) =>
+        reduce(opened, appended, layout, tries - 1, isRepeat || !loss.isInstanceOf[BrokenBuildingException])
+    }
+  }
+
+  private def awaitGeneration(layout: ClusterLayout): LayoutGeneration = {
+    val building = layout.generation(listener.layouts)
+    if (!building.isDone) batch.foreach(BatchLookahead.whileBuilding(session, _, layout, conf))
+    scope.failIfStopped()
+    building.get()
+  }
+
+  private def possibleErrors(definition: LayoutDefinition, generation: LayoutGeneration) =
+    new PossibleErrors((table, ordinal) =>
+      for (index <- definition.indexOf(table); column <- definition.tables(index).copies.columnOf(ordinal))
+        yield generation.tables(index).extremes.get(column))
+
+  private def reduceOn(
+      opened: LogicalPlan,
+      planner: ReductionPlanner,
+      options: JoinOptions,
+      errors: PossibleErrors,
+      tables: QueryTables,
+      layout: ClusterLayout,
+      generation: LayoutGeneration,
+      isRepeat: Boolean) = {
+    val lost = Option.when(isRepeat)("The layout was lost in a pass, so the semi-joins were begun again.")
+    val built = SurvivorService.reportLayout(generation, listener).map { cost =>
+      f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
+        f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
+    }
+    val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
+    val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty && planner.atoms.nonEmpty)
+    val cover = covers.flatMap(_.coverFor(linked).toScala)
+    val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
+    progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
+    val start = System.nanoTime
+    val (reduction, run, covering) =
+      try await(layout, generation, plan, cover, tables.temporary)
+      catch {
+        // A cover has fewer of the conditions that guard a filter, and so may raise an error that no member would.
+        case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
+          await(layout, generation, plan, None, tables.temporary)
+      }
+    progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
+    listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
+    val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns, listener))
+    val survivors = new Survivors(runtime, planner, reduction, run, stringBytes, listener.sent(0, _))
+    scope.hold(survivors.lease)
+    val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
+    val placement =
+      new SurvivorPlacement(
+        planner,
+        run.result,
+        stringBytes,
+        errors,
+        cellBytes,
+        gridCost * QueryReducer.SingleCellPaths,
+        options.mostGatheredRows(opened, planner.keyedScans))
+    val joins = options.placement(errors, new RowSpread(mostRows))
+    val reduced = ReducedPlan.of(opened, survivors, placement, joins)
+    // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
+    // groupings below it would then have to be reduced again, each by itself.
+    val blocks = opened.collect { case open: OpenBlock => open }
+    val mayFold = !reduced.hasJoinedHops && !costsLessThanTheFiles(planner, run.result) && reduced.plan.exists(
+      _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
+      blocks.forall(_.children.forall(OpenedPlan.onlyScans))
+    // A covered reduction has counted only the rows that its cover had left.
+    def filteredRows = covers
+      .filter(_ => covering.isDefined)
+      .fold(run.result.filteredRows)(sampled => plan.atoms.asScala.map(sampled.filteredRows).sum)
+    if (!mayFold || placement.gathersAll || conf.features.eager ||
+      run.result.rows < QueryReducer.WorthReadingSurvivors * filteredRows) {
+      val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
+        Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.")
+      progress.left(
+        new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result, covers.filter(_ => covering.isDefined)))
+      progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
+      survivors.probed.foreach(listener.follow)
+      Right(reduced)
+    } else {
+      reduction.release()
+      Left(Some(s"semi-joins ${QueryReducer.describe(run.result)}"))
+    }
+  }
+
+  /** On one machine, where the rows that a fold saves would cross no network. */
+  private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult): Boolean =
+    session.sparkContext.isLocal && {
+      val byTable =
+        planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
+      val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
+      result.rows < byTable.map { case (table, rows) =>
+        (if (withStrings(table)) QueryReducer.WorthReadingStrings
+         else QueryReducer.WorthReadingSurvivors) * table.rows + rows
+      }.sum
+    }
+
+  private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
+    batch
+      .filter(_ => conf.share)
+      .flatMap(_.covers(layout) { joins =>
+        val plans = joins.asJava.parallelStream
+          .map[ReductionPlanner](new ReductionPlanner(_, layout, layout.definition, settings))
+          .filter(_.hasLinks)
+          .map[ReductionPlan](_.plan(generation.tables, limits(layout, coversOthers = false)))
+          .toList
+        val selectivity =
+          new SampledSelectivity(generation.samples.asJava, PlanningLimit.within(PlanningLimit.ForABatch, _))
+        plans.parallelStream.forEach(_.atoms.forEach(selectivity.applyAsDouble(_)))
+        new CoverSelector(
+          plans,
+          selectivity,
+          limits(layout, coversOthers = true),
+          generation.tables.asJava,
+          conf.features.eager)
+      })
+
+  private def await(
+      layout: ClusterLayout,
+      generation: LayoutGeneration,
+      plan: ReductionPlan,
+      cover: Option[CoveringQuery],
+      temporary: Seq[TemporaryTable]) = {
+    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary)
+    (reduction, releasedOnFailure(reduction)(reduction.on(generation).get()), cover)
+  }
+
+  private def releasedOnFailure[T](reduction: Reduction)(work: => T): T = {
+    try work
+    catch {
+      case failure: Exception =>
+        reduction.release()
+        throw failure
+    }
+  }
+
+  private def limits(layout: ClusterLayout, coversOthers: Boolean): ReductionPlan.Limits = {
+    val rows = if (conf.features.eager) 0 else layout.definition.rows
+    new ReductionPlan.Limits(
+      (rows * QueryReducer.EnoughFraction).toLong.min(gridCost * QueryReducer.SingleCellBytes / 1000),
+      (rows * QueryReducer.MaskedFraction).toLong.min(gridCost * QueryReducer.SingleCellRows),
+      if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.workingBytes),
+      coversOthers,
+      batch.isEmpty
+    )
+  }
+
+  /** A grid and a pass each have a fixed cost on every executor, so among many a single cell may be so many times larger. */
+  private lazy val gridCost: Int =
+    (runtime.scheduler.executors.size / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
+
+  /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
+  private lazy val singleCellBytes: Long =
+    if (conf.workers.isDefined || conf.slices.isDefined) -1
+    else {
+      val memory = runtime.memoryForCells.values
+      val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
+      conf.cellBytes.getOrElse(perCore).min(gridCost * QueryReducer.SingleCellBytes)
+    }
+}
+
+private[spark] object QueryReducer {
+  private val Tries = 4
+  private val EnoughFraction = 2e-4
+  private val MaskedFraction = 5e-3
+  private val WorthReadingSurvivors = 0.7
+
+  /** So many survivors cost as much as one row of a file whose strings must be decoded. */
+  private val WorthReadingStrings = 1.5
+
+  /** One thread joins this much in about a second. */
+  private val SingleCellBytes = 300L << 20
+
+  /** More survivors might need a grid, and so are worth cycle masks however large their tables are. */
+  private val SingleCellRows = 1000000L
+
+  /** A few seconds' work at most, since bounds spare the join most of them. */
+  private val SingleCellPaths = 1e8
+
+  private val ExecutorsWorthACell = 32.0
+
+  /** Notes the query as one of its session's batch. */
+  def expect(session: SparkSession, optimised: LogicalPlan, hasPriority: Boolean): Seq[ScanGraph] =
+    graphsOf(session, optimised).tapEach(LayoutCache.of(session.sparkContext).expect(session, _, hasPriority))
+
+  def expectMore(session: SparkSession, more: Boolean): Unit =
+    LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectMore(more))
+
+  /** One for the query, and one for each subquery and stage, where a scan can thin another. */
+  private[spark] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] = {
+    val visited = mutable.Set.empty[SharedSubplan]
+    UnsharedChoices.markScansIn(optimised)
+    val query = OpenedPlan.of(session, optimised)
+    def within(plan: LogicalPlan, opened: LogicalPlan): Seq[ScanGraph] = {
+      val parts = opened +: plan.subqueriesAll.map(OpenedPlan.of(session, _))
+      val stages = SharedSubplan.allIn(plan) ++ parts.flatMap(OpenedPlan.scansOf).flatMap(_.computed)
+      parts.filterNot(OpenedPlan.onlyScans).map(ScanGraph.hopedFor).filterNot(_.isEmpty) ++ stages
+        .filter(visited.add)
+        .flatMap { stage =>
+          val own =
+            if (stage.inputs.isEmpty) WantedGroups.of(session, stage, query)
+            else OpenedPlan.of(session, stage.optimised)
+          within(stage.optimised, own)
+        }
+    }
+    within(optimised, query)
+  }
+
+  /** Those of the layout that the session's batch has chosen, if it has. */
+  def shardsOfBatch(session: SparkSession): Option[Int] =
+    LayoutCache.of(session.sparkContext).batchOf(session).flatMap(_.shards)
+
+  def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined
+
+  /**
+   * Whether there is a layout to reduce over, or the session has a batch that will have one built. A plan that has been
+   * reduced, or that has begun to run, stays as it is.
+   */
+  def mayReduce(session: SparkSession, conf: HypercubeConf, plan: LogicalPlan): Boolean = {
+    val cache = LayoutCache.of(session.sparkContext)
+    lazy val tables = OpenedPlan.tablesOf(plan).toSet
+    conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
+    (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyForOrBefore(tables).isDefined) &&
+    !OpenedPlan.onlyScans(plan) && !isUnderWay(plan) && !PlanInternals.isObserved(plan)
+  }
+
+  /** Whether the plan has been reduced, or has begun to run. */
+  def isUnderWay(plan: LogicalPlan): Boolean =
+    OpenedPlan.leavesOf(plan).exists(leaf => leaf.isInstanceOf[SurvivorScan] || leaf.isInstanceOf[LogicalQueryStage])
+
+  private def describe(result: ReductionResult): String =
+    f"leave ${result.rows}%,d of about ${result.filteredRows.max(result.rows)}%,d rows, in ${result.passes} passes with " +
+      f"${result.filterBytes}%,d bytes of filters and ${result.cpuNanos / 1e9}%.2f s of CPU time"
+
+  private def describe(cover: CoveringQuery, reducedNow: Option[ReductionResult]): String =
+    s"It starts from what is left of a covering query for ${cover.members} similar ones" +
+      reducedNow.fold(".")(result => s", whose semi-joins ${describe(result)}.")
+}

@@ -1,0 +1,70 @@
+package hypercube.spark.planner.rules
+
+import hypercube.spark.exec.SameChoiceRdd
+import hypercube.spark.runtime.{DriverRuntime, UnorderedRdd}
+import scala.collection.mutable
+
+import org.apache.spark.TaskContext
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.hypercube.SparkJob
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{
+  Ascending,
+  Attribute,
+  Expression,
+  RowOrdering,
+  SortOrder,
+  UnsafeProjection
+}
+import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
+import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd}
+
+/**
+ * An RDD's `randomSplit` draws by a row's position, anew for each part, and a block gives a partition's rows in another
+ * order each time. No plan shows that its RDD will be split, so the job tells its tasks, which then sort the block's rows.
+ */
+private[spark] object RowsOfRandomSplit {
+  private val IsSplit: String = "spark.hypercube.job.isRandomSplit"
+
+  private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
+
+  def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) {
+    job.properties.setProperty(IsSplit, "true")
+    job.rdds.collect { case stored: StoredMapInputRdd => stored }.foreach(_.noteRandomSplit())
+  }
+
+  /** A checkpoint forgets where its rows came from once a job has filled it. */
+  def noteCheckpointsOf(job: SparkJob): Unit =
+    for (rows <- job.checkpoints if comeFromOurOperators(rows)) synchronized(checkpointsOfOurs(rows) = ())
+
+  def comeFromOurOperators(rows: RDD[_]): Boolean =
+    Lineage
+      .of(rows)
+      .exists(step => step.isInstanceOf[UnorderedRdd[_]] || synchronized(checkpointsOfOurs.contains(step)))
+
+  /** @param order goes before the columns, which only break its ties */
+  def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] =
+    rows.mapPartitions { part =>
+      if (columns.isEmpty || TaskContext.get().getLocalProperty(IsSplit) == null) part else sorted(part, columns, order)
+    }
+
+  /** Fails a job that splits other rows than the first such job did. */
+  def sameIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute]): RDD[InternalRow] =
+    new SameChoiceRdd(rows, columns, IsSplit, DriverRuntime.of(rows.context))
+
+  /** Keys by which only the same values tie, whatever their types. */
+  def keysOf(columns: Seq[Attribute]): Seq[Expression] = comparable(columns) :+ RowBytes(columns)
+
+  def comparable(columns: Seq[Attribute]): Seq[Attribute] =
+    columns.filter(column => RowOrdering.isOrderable(column.dataType))
+
+  private def sorted(
+      rows: Iterator[InternalRow],
+      columns: Seq[Attribute],
+      order: Seq[SortOrder]): Iterator[InternalRow] = {
+    val keys = order ++ keysOf(columns).map(SortOrder(_, Ascending))
+    val sort = SortExec(keys, global = false, LocalTableScanExec(columns, Nil, None))
+    val asBytes = UnsafeProjection.create(columns, columns)
+    sort.createSorter().sort(rows.map(asBytes(_)))
+  }
+}

@@ -1,0 +1,162 @@
+package hypercube.spark.runtime
+
+import hypercube.spark.runtime.scope.QueryScopes
+import java.lang.ref.WeakReference
+import java.util.concurrent.{ConcurrentHashMap, TimeoutException}
+
+import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.{Success, Try}
+
+import org.apache.spark.{SparkContext, SparkEnv}
+import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
+
+/** The engine's state and services on a driver, which all of its queries share. */
+private[spark] final class DriverRuntime private (val context: SparkContext) {
+  val scheduler = new SparkSchedulerState(context)
+
+  private[spark] val slowExecutors = new SlowExecutorTracker(scheduler)
+
+  private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
+  private val layoutBytes = new ConcurrentHashMap[Int, (Any, Map[String, Long])]().asScala
+  private val peers = new PeerDirectory(this)
+  private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
+
+  val scheduling = new SchedulerHost(this)
+
+  /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
+  def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)
+
+  /** What the cells on each of those may hold, beside its layouts. */
+  def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
+    val byOwner = layoutBytes.values.groupMapReduce(_._1)(_._2.getOrElse(executor, 0L))(_ max _)
+    ExecutorRuntime.storedBytes(bytes) - byOwner.values.sum.min(ExecutorRuntime.layoutBytes(bytes))
+  }
+
+  /** What the executors' disks have free, if each is to take as much as the fullest can. */
+  def freeScratchBytes: Long = {
+    val disks = measureExecutors(3.seconds).map(_.freeSpace).groupMapReduce(_.disk)(_.bytes)(_ min _).values
+    disks.minOption.getOrElse(0L) * disks.size
+  }
+
+  /**
+   * @param owner parts with the same owner hold the same memory, as the generations of one layout share its shards
+   * @param bytes by executor
+   */
+  def setLayoutBytes(part: Int, owner: Any, bytes: Map[String, Long]): Unit = layoutBytes(part) = (owner, bytes)
+
+  def forgetLayoutBytes(part: Int): Unit = layoutBytes -= part
+
+  /**
+   * As [[executorMemory]], after a task has been sent to each executor that has yet to run one of ours. One that has no
+   * slot free for a while is left out.
+   */
+  def greetExecutors(): Map[String, Long] = {
+    if (scheduler.executors.isEmpty && context.getConf.getBoolean("spark.dynamicAllocation.enabled", false))
+      awaitAnExecutor()
+    greet(scheduler.locations.transform((_, place) => place._2))
+    executorMemory
+  }
+
+  /**
+   * Deletes one of Spark's shuffles. After a failed fetch, Spark forgets a living executor's block manager until its next
+   * heartbeat, and would leave its files there for good. So each executor is also told directly.
+   */
+  def removeShuffle(id: Int): Unit = {
+    val forgotten = scheduler.executors -- scheduler.locations.keys
+    try {
+      greet(
+        forgotten
+          .intersect(scheduler.executors)
+          .map(executor => executor -> scheduler.locationOf("unknown", executor))
+          .toMap)
+      askAll(ExecutorCommand.RemoveShuffle(id), DriverRuntime.LongestRemoval)
+    } finally scheduler.removeShuffle(id)
+  }
+
+  /** Dynamic allocation starts an executor only for a task that waits. That task may never run, if others take the slots. */
+  private def awaitAnExecutor(): Unit = {
+    val job = context.submitJob(context.makeRDD(Seq("any"), 1), DriverRuntime.greet, Seq(0), (_, _: Unit) => (), ())
+    try while (scheduler.executors.isEmpty && !job.isCompleted) Try(Await.ready(job, 100.millis))
+    finally job.cancel()
+  }
+
+  /** @param places by executor, its preferred location */
+  private def greet(places: => Map[String, String]): Unit = {
+    val giveUp = DriverRuntime.LongestGreeting.fromNow
+    def strangers = (places -- executorMemory.keys).values.toSeq
+    while (strangers.nonEmpty && giveUp.hasTimeLeft()) {
+      val greetings = context.makeRDD(strangers.map(place => place -> Seq(place)))
+      val job = QueryScopes.of(context).outside {
+        context.submitJob(greetings, DriverRuntime.greet, greetings.partitions.indices, (_, _: Unit) => (), ())
+      }
+      try Await.ready(job, giveUp.timeLeft)
+      catch { case _: TimeoutException => }
+      finally job.cancel()
+    }
+  }
+
+  def isSlow(executor: String): Boolean = slowExecutors.has(executor)
+
+  def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
+    rpc.ask(executor, MessageSerializer.write(command))
+
+  /** Whether any executor is still working on a command, as it does in a pass. */
+  def awaitsExecutors: Boolean = rpc.awaits(scheduler.executors)
+
+  /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
+  def ping(): Unit = {
+    rpc.ping()
+    scheduling.scheduler.unfinishedRounds
+  }
+
+  /** Sends the command to every executor, and returns the future answers. */
+  def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = tell(executorMemory.keySet, command)
+
+  def tell(executors: => Set[String], command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
+    val bytes = MessageSerializer.write(command)
+    if (context.isStopped) Nil else executors.toSeq.map(rpc.ask(_, bytes))
+  }
+
+  /** Sends the command to every executor, and returns the answers that come within the timeout. */
+  def askAll(command: ExecutorCommand, timeout: FiniteDuration): Seq[Array[Byte]] = {
+    val deadline = timeout.fromNow
+    tellAll(command).flatMap(reply => Try(Await.result(reply, deadline.timeLeft)).toOption)
+  }
+
+  /** Routes the requests that bear this number to the handler, for as long as anybody else holds it. */
+  def open(round: Int, handler: RequestHandler): Unit = {
+    handlers.filterInPlace((_, known) => known.get != null)
+    handlers(round) = new WeakReference(handler)
+  }
+
+  private[runtime] def measureExecutors(timeout: FiniteDuration): Seq[ExecutorReading] =
+    askAll(ExecutorCommand.Measure, timeout).map(MessageSerializer.read[ExecutorReading])
+
+  private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
+    implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
+    val reply = Try {
+      val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
+      val handler = handlers.get(round).flatMap(weak => Option(weak.get))
+      if (request == DriverRequest.ListPeers) peers.list()
+      else handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+    } match {
+      case Success(later: Future[_]) => later
+      case now => Future.fromTry(now)
+    }
+    reply.recover[Any](failure => FailureReply(MessageSerializer.write(failure))).map(MessageSerializer.write)
+  }
+}
+
+private[spark] object DriverRuntime {
+  private val LongestGreeting = 5.seconds
+  private val LongestRemoval = 5.seconds
+  private val greet: Iterator[String] => Unit = _ => ExecutorRuntime.here
+  private var current: Option[DriverRuntime] = None
+
+  def of(context: SparkContext): DriverRuntime = synchronized {
+    if (!current.exists(_.context eq context)) current = Some(new DriverRuntime(context))
+    current.get
+  }
+}

@@ -1,0 +1,102 @@
+package hypercube.spark.runtime
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import hypercube.core.exchange.{MessageReceipt, RelayGrid}
+import hypercube.spark.exec.grid.TilePiece
+import hypercube.spark.layout.SurvivorSet
+import org.apache.spark.SparkEnv
+import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint}
+
+/** What one executor asks of another, outside a layout's exchange. */
+private[spark] sealed trait PeerRequest extends Serializable
+
+private[spark] object PeerRequest {
+
+  /** Answered with the blocks of these shards, which the receiver holds. */
+  final case class PackSurvivors(set: SurvivorSet, shards: Array[Int]) extends PeerRequest
+
+  /** Has a relay fetch the shards from their owners. Answered with their [[FetchedSurvivors]]. */
+  final case class GatherSurvivors(set: SurvivorSet, shards: Array[Int]) extends PeerRequest
+
+  /** Goes to a relay, and from there to the mapper. Answered with the first few pieces, or with none after a failure. */
+  final case class ReadTiles(mapper: PeerAddress, round: Int, pieces: Array[TilePiece]) extends PeerRequest
+}
+
+/** @param networkBytes what the request and the answer took on the wire */
+private[spark] final case class PeerAnswer(bytes: Array[Byte], networkBytes: Long)
+
+/** This executor's connections to the others. It opens its port when it is first needed. */
+private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRuntime) {
+  private var opened: Option[PeerEndpoint] = None
+  private val silent = new ConcurrentHashMap[(PeerAddress, Class[_]), Deadline]().asScala
+
+  def address: PeerAddress = if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else endpoint.address
+
+  def isHere(peer: PeerAddress): Boolean = peer.executor == env.executorId
+
+  def grid(members: Int): RelayGrid = PeerEndpoint.grid(env.conf, members)
+
+  /** Delivers a message of a layout's exchange. */
+  def send(peer: PeerAddress, generation: Int, message: Array[Byte]): CompletableFuture[MessageReceipt] =
+    endpoint
+      .ask(peer, generation, isRequest = false, message)
+      .thenApply(bytes => MessageReceipt.values()(bytes(0).toInt))
+
+  /** For a while after a peer has left a request unanswered, the next of that kind fails at once. */
+  def ask(peer: PeerAddress, request: PeerRequest): CompletableFuture[PeerAnswer] =
+    if (silent.get((peer, request.getClass)).exists(_.hasTimeLeft())) {
+      CompletableFuture.failedFuture(new IllegalStateException(s"Executor ${peer.executor} has just failed to answer"))
+    } else {
+      val message = MessageSerializer.write(request)
+      endpoint
+        .ask(peer, ExecutorPeers.NoLayout, isRequest = true, message)
+        .thenApply[PeerAnswer](bytes =>
+          PeerAnswer(bytes, bytes.length.toLong + message.length + PeerEndpoint.EnvelopeBytes))
+        .whenComplete { (_, failure) =>
+          if (failure != null && !PeerEndpoint.isAnswer(failure)) {
+            silent.filterInPlace((_, until) => until.hasTimeLeft())
+            silent((peer, request.getClass)) = ExecutorPeers.Avoidance.fromNow
+          }
+        }
+    }
+
+  def close(): Unit = synchronized(opened).foreach(_.close())
+
+  private def endpoint: PeerEndpoint = synchronized {
+    opened = opened.orElse(Some(new PeerEndpoint(env, answer)))
+    opened.get
+  }
+
+  private def answer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] = {
+    implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
+    Future.delegate {
+      if (isRequest) serve(MessageSerializer.read[PeerRequest](message))
+      else
+        runtime.layouts
+          .member(generation)
+          .exchange
+          .receive(message)
+          .asScala
+          .map(receipt => Array(receipt.ordinal.toByte))
+    }
+  }
+
+  private def serve(request: PeerRequest): Future[Array[Byte]] = Future.delegate {
+    request match {
+      case PeerRequest.PackSurvivors(set, shards) => Future.successful(runtime.survivors.pack(set, shards))
+      case PeerRequest.GatherSurvivors(set, shards) => runtime.survivors.gather(set, shards).asScala
+      case tiles: PeerRequest.ReadTiles => runtime.tileRelay.serve(tiles).asScala
+    }
+  }(runtime.waitingThreads)
+}
+
+private[runtime] object ExecutorPeers {
+  private val NoLayout = -1
+  private val Avoidance = 1.minute
+}

@@ -1,0 +1,194 @@
+package hypercube.spark.runtime
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, ThreadFactory}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.shuffle.{MemoryBudget, SharedBudget}
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.exec.grid.{
+  ChunkReader,
+  ExecutorJoinState,
+  ScanTaskDescriptor,
+  ShuffleBuffers,
+  SplitCache,
+  TileRelay
+}
+import hypercube.spark.layout.ExecutorLayouts
+import hypercube.spark.layout.reduction.SurvivorTransport
+import hypercube.spark.limits.TaskReaper
+import org.apache.spark.SparkEnv
+import org.apache.spark.sql.hypercube.{ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
+
+/** The engine's state and services on one executor. It is created by the first task that needs it. */
+final class ExecutorRuntime private (private val env: SparkEnv) {
+  private[spark] val storage = new ExecutorStorage(env)
+  private[spark] val files = new ShuffleFiles(env)
+  private[spark] val serials = new AtomicLong
+
+  /** The tasks that are at work in a fetch group, and the extra threads that join for them. */
+  private[spark] val joiningThreads = new AtomicInteger
+
+  private val passes = new AtomicInteger
+  private val cache = new SplitCache(storage)
+  private val rounds = new ConcurrentHashMap[Int, ExecutorJoinState]().asScala
+  private val loader = Thread.currentThread.getContextClassLoader
+  private[spark] val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
+  private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
+
+  /** Threads for work that mostly waits, such as connecting. */
+  private[spark] val waitingThreads =
+    ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
+
+  private val managed = new MemoryBudget {
+    override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
+    override def release(bytes: Long): Unit = storage.release(bytes)
+  }
+
+  /** Cells and layouts take storage memory, since tasks share it. Together they leave some for sorts and aggregates. */
+  private val shared = new SharedBudget(managed.capped(ExecutorRuntime.storedBytes(ExecutorStorage.poolBytes(env))))
+  private[spark] val memory: MemoryBudget = shared.passing
+
+  private[spark] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
+
+  private[spark] val layouts = new ExecutorLayouts(
+    env,
+    this,
+    shared.lasting.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
+    daemons("layout"))
+
+  private[spark] val peers = new ExecutorPeers(env, this)
+  private[spark] val survivors = new SurvivorTransport(this)
+  private[spark] val tileRelay = new TileRelay(this)
+
+  /** It takes commands as soon as it exists, so it comes last. */
+  private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
+
+  /** Runs a pass over one split, in a task that can scan it. */
+  def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
+    val reader = new ChunkReader(scanTask, round(scanTask.round), cache, layouts)
+    val chunks = reader.cached(split).getOrElse(reader.scanned(split, scan))
+    val result = scanTask.pass.run(scanTask, round(scanTask.round), Iterator(split -> chunks))
+    PassResult(env.executorId, Array(split), reader.isKept(split), Some(result))
+  }
+
+  /**
+   * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every core,
+   * a join pauses, though never for so long that it would seem to have stopped.
+   */
+  private[spark] def yieldToPasses(): Unit = {
+    var pauses = 0
+    while (passes.get >= cores && pauses < ExecutorRuntime.MaxPauses) {
+      Thread.sleep(ExecutorRuntime.PauseMillis)
+      pauses += 1
+    }
+  }
+
+  private[spark] def round(id: Int): ExecutorJoinState = rounds.getOrElseUpdate(id, new ExecutorJoinState(id, this))
+
+  private[spark] def ask[T](round: Int, request: DriverRequest): T =
+    MessageSerializer.read[Any](rpc.ask(MessageSerializer.write((round, request)))) match {
+      case FailureReply(cause) => throw RelayedFailure.mark(MessageSerializer.read[Throwable](cause))
+      case answer => answer.asInstanceOf[T]
+    }
+
+  /** Rounds are looked up as their commands arrive, so that a pass which is still queued cannot outlive a drop. */
+  private def handle(command: ExecutorCommand): Future[Array[Byte]] = command match {
+    case ExecutorCommand.RunPass(id, scanTask, splits) =>
+      passes.incrementAndGet()
+      runCached(round(id), scanTask, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
+    case ExecutorCommand.Evict(cacheIds) =>
+      Future { cacheIds.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.Drop(id) =>
+      val dropped = rounds.remove(id)
+      Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.RemoveShuffle(id) =>
+      Future { files.removeAll(id); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
+    case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
+    case ExecutorCommand.Measure =>
+      def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos)
+      Future(MessageSerializer.write(reading))(waitingThreads)
+    case ExecutorCommand.HoldToShares(coresByQuery, all) =>
+      HeldTasks.throttle.hold(coresByQuery.transform((_, share) => Double.box(share)).asJava, all)
+      Future.successful(Array.emptyByteArray)
+  }
+
+  /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
+  private def runCached(state: ExecutorJoinState, taskBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
+    implicit val threads: ExecutionContext = passThreads
+    ExecutorRuntime
+      .alwaysCompleting(MessageSerializer.read[ScanTaskDescriptor](taskBytes))
+      .flatMap { scanTask =>
+        val groups = splits.sorted.zipWithIndex.groupMap(_._2 % cores)(_._1).values.toSeq
+        Future
+          .traverse(groups) { group =>
+            ExecutorRuntime.alwaysCompleting {
+              val reader = new ChunkReader(scanTask, state, cache, layouts)
+              // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
+              val read = Array.newBuilder[Int]
+              val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
+              val result = TaskReaper.watching(state.isDropped) {
+                scanTask.settings.applyTo(Option.when(found.hasNext)(scanTask.pass.run(scanTask, state, found)))
+              }
+              (read.result(), result)
+            }
+          }
+          .flatMap { parts =>
+            ExecutorRuntime.alwaysCompleting {
+              val result = scanTask.pass.answer(scanTask, parts.flatMap(_._2))
+              MessageSerializer.write(PassResult(env.executorId, parts.flatMap(_._1).toArray, kept = true, result))
+            }(ExecutionContext.parasitic)
+          }(ExecutionContext.parasitic)
+      }(ExecutionContext.parasitic)
+  }
+
+  private def daemons(name: String): ThreadFactory = { work =>
+    val thread = new Thread(work, s"hypercube-$name")
+    thread.setDaemon(true)
+    thread.setContextClassLoader(loader)
+    thread
+  }
+
+  private def close(): Unit = {
+    HeldTasks.throttle.hold(java.util.Map.of(), cores)
+    layouts.close()
+    peers.close()
+    Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
+  }
+}
+
+object ExecutorRuntime {
+  private val PauseMillis = 4L
+  private val MaxPauses = 10
+  private var current: Option[ExecutorRuntime] = None
+
+  def here: ExecutorRuntime = synchronized {
+    if (!current.exists(_.env eq SparkEnv.get)) {
+      current.foreach(_.close())
+      current = Some(create(SparkEnv.get))
+    }
+    current.get
+  }
+
+  /**
+   * On a thread that no cancellation interrupts. A runtime that had registered with the driver and was then abandoned
+   * would take shards and rounds, and lose them when the next task registered another.
+   */
+  private def create(env: SparkEnv): ExecutorRuntime =
+    CompletableFuture.supplyAsync(() => new ExecutorRuntime(env), new Thread(_, "hypercube-start").start()).join()
+
+  /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
+  private[spark] def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
+    try work
+    catch { case fatal: Error => throw new IllegalStateException(fatal) }
+  }
+
+  /** How much of an executor's managed memory its cells and layouts may hold together. */
+  def storedBytes(poolBytes: Long): Long = poolBytes / 4 * 3
+
+  /** How much of it its layouts may hold. The rest of them is in scratch files. */
+  def layoutBytes(poolBytes: Long): Long = poolBytes / 20 * 11
+}

@@ -1,0 +1,190 @@
+package hypercube.spark.runtime
+
+import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectInputStream, ObjectOutputStream, ObjectStreamClass}
+import java.util.BitSet
+
+import scala.util.Using
+
+import hypercube.core.layout.KeySelection
+import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
+import hypercube.core.shuffle.Slice
+import hypercube.spark.exec.grid.MapPassResult
+import hypercube.spark.layout.{LayoutCommand, SurvivorSet}
+import org.apache.spark.{SparkEnv, TaskContext}
+import org.apache.spark.storage.RDDBlockId
+import org.apache.spark.sql.hypercube.{FreeSpace, ShuffleServer}
+
+/** What a mapper wrote for some splits. Of each run of tiles, a cell takes all or nothing. */
+final case class MapOutput(
+    id: String,
+    splits: Array[Int],
+    server: ShuffleServer,
+    segments: Array[Long],
+    rows: Long,
+    bytes: Long)
+
+/** A running task of Spark's. */
+final case class TaskPlace(executor: String, id: Long)
+
+object TaskPlace {
+  def of(task: TaskContext): TaskPlace = TaskPlace(SparkEnv.get.executorId, task.taskAttemptId())
+}
+
+/** What an executor asks of the driver. */
+sealed trait DriverRequest extends Serializable
+
+object DriverRequest {
+
+  /**
+   * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
+   * the attempt's last slices waited for their tiles. `overheadBytes` is what the executor's fetches have lately put on
+   * the wire beside the tiles themselves: requests, envelopes and second hops. `mayMove` lets the driver have the task
+   * started again where its partition's cells are kept.
+   */
+  final case class NextSlices(
+      attempt: TaskAttempt,
+      held: Array[Int],
+      most: Int,
+      fetchMillis: Long,
+      overheadBytes: Long,
+      mayMove: Boolean)
+      extends DriverRequest
+
+  /** Answered with the `PeerAddress` of every executor, in the order of the relay grid. */
+  case object ListPeers extends DriverRequest
+
+  /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
+  case object Descriptor extends DriverRequest
+
+  final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
+  final case class StoppedEarly(attempt: TaskAttempt) extends DriverRequest
+
+  /** Answered with the serialised failure to throw, if the rows cannot be afforded. */
+  final case class Refetch(executor: String, rows: Long, bytes: Long) extends DriverRequest
+
+  /**
+   * Answered with [[MapOutputLocations]].
+   *
+   * @param lost outputs that could not be read, and why
+   * @param wanted splits that the task is willing to map again
+   */
+  final case class Locate(task: Long, version: Int, lost: Map[String, String], wanted: BitSet) extends DriverRequest
+
+  /** Answered with a [[RemapCommand]] for a split that another task began to map again and did not finish, or with None. */
+  final case class AdoptSplit(task: Long) extends DriverRequest
+  final case class Remapped(mapped: MapPassResult) extends DriverRequest
+
+  /** A member's exchange has failed. `cutOff` has the executor to do without, if one could not be reached. */
+  final case class LayoutBroken(reason: String, cutOff: Seq[String]) extends DriverRequest
+
+  /** Answered with a [[SurvivorLocation]], or with None while the survivors are being computed again. */
+  final case class LocateSurvivors(atom: Int) extends DriverRequest
+  final case class SurvivorsUnreadable(survivors: SurvivorSet, executor: String, reason: String) extends DriverRequest
+
+  /** For a reader that cannot reach the shard's owner. Answered with the blocks that the owner would have sent. */
+  final case class RelaySurvivors(survivors: SurvivorSet, shard: Int) extends DriverRequest
+
+  /** Asks leave to fetch so many rows that are best read where they lie. Answered with a failure if they cannot be afforded. */
+  final case class ChargeShards(atom: Int, keys: KeySelection, shards: Seq[Int], rows: Long) extends DriverRequest
+
+  /** A fetch of survivors has ended. `otherRows` is how many more came from other executors than the query was charged for. */
+  final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
+
+  /**
+   * Asks leave to fetch survivors that one task gathers. A task and any task that redoes it are the same reader. Answered with
+   * false if the task is to be started again on an executor that has kept the input.
+   */
+  final case class ChargeSurvivors(task: TaskPlace, input: Int, rows: Long, reader: Long) extends DriverRequest
+
+  /** Comes before a task fetches anything for a single cell. Answered with whether it may run on its executor. */
+  final case class PlaceCell(task: TaskPlace, reader: Long) extends DriverRequest
+  final case class CellFetched(input: Int, bytes: Long, executor: String, isKept: Boolean) extends DriverRequest
+  final case class CellFailed(executor: String, reader: Long, cause: Array[Byte], isInTheData: Boolean)
+      extends DriverRequest
+
+  /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
+  final case class ChargeBroadcast(task: TaskPlace) extends DriverRequest
+
+  /** Asks leave to send on the rows that a task has computed. Answered with a failure if they pass the query's limit. */
+  final case class ChargeRows(partition: Int, rows: Long) extends DriverRequest
+
+  /** Answered with another block that has the partition's rows, or with None if the task is to give its slot back until one has. */
+  final case class FindStoredRows(task: Long, partition: Int, missed: RDDBlockId) extends DriverRequest
+
+  /** Answered with whether a task that waits for survivors may keep its slot meanwhile. */
+  final case class AwaitSurvivors(task: Long) extends DriverRequest
+
+  /** Tells what a partition of an input has given. Answered with whether its first reading gave the same. */
+  final case class CompareReading(partition: Int, rows: Long, digest: Long) extends DriverRequest
+}
+
+/**
+ * Where the map outputs are.
+ *
+ * @param outputs all of them, or None if the caller already has this version
+ */
+final case class MapOutputLocations(version: Int, outputs: Option[Array[MapOutput]], remap: Option[RemapCommand])
+
+/** A command to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
+final case class RemapCommand(split: Int, partition: Array[Byte], scanTask: Array[Byte])
+
+/** What a task is to do next. If that is work, `more` has the slices that follow the first in the same fetch group. */
+final case class Assignment(reply: SchedulerReply, more: Array[Slice])
+
+/** An answer that tells the task to throw. */
+final case class FailureReply(cause: Array[Byte])
+
+/** What the driver asks of an executor. */
+sealed trait ExecutorCommand extends Serializable
+
+object ExecutorCommand {
+
+  /** Runs a serialised [[ScanTaskDescriptor]] over those of the splits that are in memory. Answered with [[PassResult]]. */
+  final case class RunPass(round: Int, scanTask: Array[Byte], splits: Array[Int]) extends ExecutorCommand
+  final case class Evict(cacheIds: Seq[Int]) extends ExecutorCommand
+
+  /** Stops the passes that were requested before it, and deletes the round's files. */
+  final case class Drop(round: Int) extends ExecutorCommand
+
+  /** Deletes the files of one of Spark's own shuffles. */
+  final case class RemoveShuffle(shuffle: Int) extends ExecutorCommand
+
+  final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
+
+  /** Answered with the executor's `PeerAddress`. */
+  case object Listen extends ExecutorCommand
+
+  /** Answered with an [[ExecutorReading]]. */
+  case object Measure extends ExecutorCommand
+
+  /** These queries, and no others, get only so many of the executor's `cores` while others want them. */
+  final case class HoldToShares(coresByQuery: Map[String, Double], cores: Int) extends ExecutorCommand
+}
+
+/** @param cpuNanos all that the executor's process has used until its clock showed `nanoTime` */
+final case class ExecutorReading(freeSpace: FreeSpace, nanoTime: Long, cpuNanos: Long)
+
+/**
+ * One executor's result of a pass over some splits.
+ *
+ * @param kept whether the executor has the splits in memory for the next pass
+ */
+final case class PassResult(executor: String, splits: Array[Int], kept: Boolean, result: Option[AnyRef])
+
+/** Java serialisation that finds the classes of this jar, and those of the task's. */
+object MessageSerializer {
+  def write(value: Any): Array[Byte] = {
+    val bytes = new ByteArrayOutputStream
+    Using.resource(new ObjectOutputStream(bytes))(_.writeObject(value))
+    bytes.toByteArray
+  }
+
+  def read[T](bytes: Array[Byte]): T = new ObjectInputStream(new ByteArrayInputStream(bytes)) {
+    override def resolveClass(described: ObjectStreamClass): Class[_] =
+      try super.resolveClass(described)
+      catch {
+        case _: ClassNotFoundException =>
+          Class.forName(described.getName, false, Thread.currentThread.getContextClassLoader)
+      }
+  }.readObject().asInstanceOf[T]
+}
