@@ -1,7 +1,7 @@
 """Holds up random threads of its parent's other descendants, so that rare orders of events become common.
 
 A held thread is stopped as a debugger would stop it. Lowering its priority is not enough, since Linux still runs
-a thread that has slept within milliseconds. journal/chance-failures.md has the measurements.
+a thread that has slept within milliseconds. journal/checks/chance-failures.md has the measurements.
 """
 
 import contextlib

@@ -38,14 +38,14 @@ final class QueryOptions {
     Integer workers;
 
     // It gives a second opinion on an answer. It is off because it has no estimate, and the reference queries took
-    // 340 s and not 17 (journal/earlier-figures.md). Turn it on to compare. See
-    // journal/bug-pairwise-has-sparks-wrong-answers.md.
+    // 340 s and not 17 (journal/measurements/earlier-figures.md). Turn it on to compare. See
+    // journal/bugs/pairwise-has-sparks-wrong-answers.md.
     @Option(names = "--pairwise", description = "Run Spark's own joins instead, for comparison.")
     boolean pairwise;
 
     // It gives strictly one round, and needs no memory for a layout. It is off because a night of 200 took about 120
-    // s reduced, and before the reduction had done 77 in 330 s (journal/earlier-figures.md). Turn it on for a small
-    // night, where the layout does not pay. See journal/reduce-then-join.md.
+    // s reduced, and before the reduction had done 77 in 330 s (journal/measurements/earlier-figures.md). Turn it on for a small
+    // night, where the layout does not pay. See journal/decisions/reduce-then-join.md.
     @Option(
             names = "--no-reduce",
             description = "Run the pure one-round cube, with no layout and no semi-join passes before it.")

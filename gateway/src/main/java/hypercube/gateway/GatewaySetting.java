@@ -12,7 +12,7 @@ public enum GatewaySetting {
     PORT("gateway.port", "15002", "The port for Spark Connect clients."),
     HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready` and `/metrics`."),
     // With it, a standby takes over from a gateway that is lost. It is off because it needs a cluster's own masters. A
-    // cluster sets it, and nobody else should. See journal/one-active-gateway.md.
+    // cluster sets it, and nobody else should. See journal/decisions/one-active-gateway.md.
     ZOOKEEPER(
             "gateway.zooKeeper",
             "",
@@ -28,25 +28,25 @@ public enum GatewaySetting {
             "How long an executor may be silent. A full collection on one busy core must stay within it."),
     // With it, a dead machine's executor is given up in a third of the time. It is off because only a cluster's
     // supervisors answer on such a port, and they set it. Set it yourself only if every machine has such a server.
-    // See journal/silent-machines.md.
+    // See journal/decisions/silent-machines.md.
     WITNESS_PORT(
             "gateway.witnessPort",
             "",
             "A web server's port on every machine. If that is silent too, an executor is given up in a third of the time."),
     // It gives TLS, tokens and the guards on what analysts may do; its cost was not measured. It is off on loopback,
     // where one person needs no keys. Turn it on there if others can log in to the machine. See
-    // journal/guarding-connect.md.
+    // journal/decisions/guarding-connect.md.
     SECURE("gateway.secure", "", "Whether clients need TLS and a token. Unless set, true on any address but loopback."),
     TLS_CERTIFICATE("gateway.tls.certificate", "", "A PEM file with the gateway's certificate chain."),
     TLS_KEY("gateway.tls.key", "", "A PEM file with the certificate's key, in PKCS #8."),
     ADMIN_TOKEN_FILE("gateway.adminTokenFile", "", "A file with the token of `admin`, the first operator."),
     // It records who asked what; its cost was not measured. It is off because it needs a place on the machine, which
     // a cluster gives it. Set it for any gateway of your own that people share. See
-    // journal/bug-audit-log-omissions.md.
+    // journal/bugs/audit-log-omissions.md.
     AUDIT_FILE("gateway.auditFile", "", "Where the audit log is appended. Unless set, none is kept."),
     // With it, a stock client learns that its connection died in a power loss, where it would wait for ever. It is
     // off because it needs a folder that outlives the process, which a cluster gives it. Set it for a gateway of your
-    // own that has remote clients. See journal/stray-clients.md.
+    // own that has remote clients. See journal/decisions/stray-clients.md.
     CALLERS_FOLDER(
             "gateway.callersFolder",
             "",
@@ -65,7 +65,7 @@ public enum GatewaySetting {
             "How long a query stays suspected of a gateway's crash, or refused for having caused one."),
     // With it, a query that crashes gateways costs one gateway twice, and not each of them twice. It is off because
     // it needs a supervisor to record the crash. A cluster sets it, and nobody else should. See
-    // journal/stalls-and-crashes.md.
+    // journal/decisions/stalls-and-crashes.md.
     QUARANTINE_FOLDER(
             "gateway.quarantineFolder",
             "",

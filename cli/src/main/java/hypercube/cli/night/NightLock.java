@@ -19,7 +19,7 @@ import java.util.Optional;
  * {@link #main} to end the night's log.
  *
  * <p>The owner locks one byte of a file. Whoever is about to ask for that byte first locks a second one, so that a new night
- * waits for the log to be ended, and is not refused. See journal/bug-killed-night-says-running.md.
+ * waits for the log to be ended, and is not refused. See journal/bugs/killed-night-says-running.md.
  */
 final class NightLock implements AutoCloseable {
     private static final String FILE = ".lock";

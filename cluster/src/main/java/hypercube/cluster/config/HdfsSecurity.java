@@ -14,7 +14,7 @@ import org.apache.hadoop.fs.SecureContextHdfs;
 /**
  * The settings that keep whoever lacks the cluster's keys out of an HDFS that has no Kerberos. Calls go through {@link
  * SecureRpcEngine}, and blocks and web pages over mutual TLS. No machine is listed, so a new one needs only the keys.
- * See journal/bug-hdfs-password-in-the-clear.md.
+ * See journal/bugs/hdfs-password-in-the-clear.md.
  */
 record HdfsSecurity(SecretsFolder secrets) {
     /** Hadoop chooses an engine for each protocol. A server has that of its first protocol for all the others. */

@@ -122,7 +122,7 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                                 "-XX:+UseG1GC",
                                 "-XX:MetaspaceSize=256m",
                                 "-XX:+ExitOnOutOfMemoryError",
-                                // Quicker compiling, as in the launcher. See journal/fixed-costs.md.
+                                // Quicker compiling, as in the launcher. See journal/decisions/fixed-costs.md.
                                 "-XX:InlineSmallCode=1000",
                                 "-XX:FreqInlineSize=150",
                                 "-XX:LoopOptsCount=10");

@@ -63,7 +63,7 @@ public record LocalClusterOptions(Optional<Integer> machines, Map<String, String
         lines.put("data", "machines");
         // Security gives TLS, tokens and passwords; its cost was not measured. It is off because a local cluster is
         // one person's, on loopback, while a real one has it on. Use --set secure=true on a shared computer. See
-        // journal/guarding-connect.md.
+        // journal/decisions/guarding-connect.md.
         lines.put("secure", "false");
         lines.put("worker.cores", Integer.toString(cores));
         lines.put("worker.memory", Math.max(512, Math.min(2048 * cores, hardware.mebibytes() / 2 / count)) + "m");

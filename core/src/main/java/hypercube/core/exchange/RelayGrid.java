@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * <p>The routes to one member form a tree of two levels, with that member as its root.
  *
  * @param width of a row. With 1 there is a single column, and nothing is relayed
- * @param hasShortcuts whether a member that has much for another sends it directly. See journal/relaying.md
+ * @param hasShortcuts whether a member that has much for another sends it directly. See journal/decisions/relaying.md
  */
 public record RelayGrid(int members, int width, boolean hasShortcuts) {
     /** A connection for each pair of a thousand members has broken a network. */

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 /**
  * Builds a few shards of made-up rows on one thread, so that the JVM compiles the builder's loops before all cores enter them.
  * Loops that are still being profiled share their counters, and on many cores run dozens of times slower than compiled ones. See
- * journal/the-first-result.md.
+ * journal/decisions/the-first-result.md.
  */
 public final class BuilderWarmUp {
     private static final int ROUNDS = 12;

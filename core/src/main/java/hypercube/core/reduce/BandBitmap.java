@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * A range-encoded bitmap index of a batch of a semi-join's source, by one band's measure. It tells for 64 rows at a time
- * which of them may meet a target row's limits. See journal/semi-join-kernel.md.
+ * which of them may meet a target row's limits. See journal/decisions/semi-join-kernel.md.
  *
  * <p>The measure is cut into buckets. For each block of 64 rows and each bucket, a word has the rows of lower buckets.
  * Any cut is correct in which a greater value never has a lower bucket.

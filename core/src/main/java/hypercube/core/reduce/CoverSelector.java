@@ -55,7 +55,7 @@ public final class CoverSelector {
 
     /**
      * One that the query implies: that of its own form, or else the strictest of the others, which the batch reduces in any
-     * case. The query need not be of the batch. See journal/borrowed-covers.md.
+     * case. The query need not be of the batch. See journal/decisions/borrowed-covers.md.
      */
     public Optional<CoveringQuery> coverFor(ReductionPlan query) {
         ReductionPlan core = CoveringQuery.coreOf(query);

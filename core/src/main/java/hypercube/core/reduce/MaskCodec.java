@@ -5,7 +5,7 @@ import hypercube.core.exchange.ByteWriter;
 
 /**
  * Writes cycle masks for the network. Most have one or two bits, so a mask is a byte for each of its bits, unless its
- * whole word is shorter. See journal/semi-join-kernel.md.
+ * whole word is shorter. See journal/decisions/semi-join-kernel.md.
  */
 final class MaskCodec {
     static final int MOST_BYTES = 1 + Long.BYTES;

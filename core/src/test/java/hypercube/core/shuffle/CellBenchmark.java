@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Times the join of a {@link FullSizeCell} on all cores, without Spark. See journal/narrow-indexes.md.
+ * Times the join of a {@link FullSizeCell} on all cores, without Spark. See journal/decisions/narrow-indexes.md.
  *
  * <p>The arguments are TRANSFERS MEMORY_BYTES RUNS, and any of the words {@code countries}, {@code sparse}, {@code dense},
  * {@code share7} (the cell of 127 machines), {@code whole}

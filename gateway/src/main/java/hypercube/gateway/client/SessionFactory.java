@@ -39,7 +39,7 @@ public final class SessionFactory {
                 .setIfMissing("spark.master", "local[*]")
                 .setIfMissing("spark.driver.host", "127.0.0.1")
                 .setIfMissing("spark.driver.bindAddress", "127.0.0.1")
-                // Spark's web pages show the jobs and our report (journal/report-page.md); their cost was not
+                // Spark's web pages show the jobs and our report (journal/decisions/report-page.md); their cost was not
                 // measured. They are off because a command is short and should open no port. To watch a long one, put
                 // -Dspark.ui.enabled=true in HYPERCUBE_JAVA_OPTIONS.
                 .setIfMissing("spark.ui.enabled", "false");

@@ -21,7 +21,7 @@ final class ServerSettings {
     private static final Map<String, String> CONNECT = Map.of(
             // Every request is planned afresh, and arrives where the interceptor can read it. The cache would save
             // analysing a DataFrame again, a gain that we have not measured, but a cached plan reads an earlier
-            // version. Never turn it on; see journal/one-version-per-request.md.
+            // version. Never turn it on; see journal/decisions/one-version-per-request.md.
             "spark.connect.session.planCache.enabled", "false",
             "spark.connect.session.planCompression.threshold", "-1",
             "spark.sql.session.localRelationCacheThreshold", String.valueOf(64 << 20),

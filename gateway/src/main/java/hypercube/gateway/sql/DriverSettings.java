@@ -37,17 +37,17 @@ public final class DriverSettings {
             Map.entry("spark.rdd.compress", "true"),
             Map.entry("spark.shuffle.manager", CheckedShuffles.class.getName()),
             // Spark's other writer takes a lost file for an empty partition. It would save sorting by partition,
-            // so raise this only when Spark checks those files. See journal/bug-damaged-scratch-files.md.
+            // so raise this only when Spark checks those files. See journal/bugs/damaged-scratch-files.md.
             Map.entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
             // On, it saves compressing a writer's spills again, but copies one that is cut short without end. Turn
-            // it on only when Spark checks their lengths. See journal/bug-damaged-shuffle-index.md.
+            // it on only when Spark checks their lengths. See journal/bugs/damaged-shuffle-index.md.
             Map.entry("spark.shuffle.unsafe.fastMergeEnabled", "false"),
             // On, it saves fetches between two executors of one machine, which our clusters do not have. Keep it
             // off while only a shuffle's writer can check its index, as the same entry tells.
             Map.entry("spark.shuffle.readHostLocalDisk", "false"),
             // On, a scan of Parquet files outside the store reads only the needed parts of a shredded variant, a gain
             // that we have not measured. It then takes variants apart before they can be checked. Turn it on when
-            // Spark checks them. See journal/bug-malformed-variant.md.
+            // Spark checks them. See journal/bugs/malformed-variant.md.
             Map.entry("spark.sql.variant.pushVariantIntoScan", "false"),
             Map.entry("spark.sql.sources.commitProtocolClass", StagedWrites.class.getName()),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
@@ -62,7 +62,7 @@ public final class DriverSettings {
             // array, and must fit in 4 MiB with its header, or the collector gives it up to twice what Spark counts.
             Map.entry("spark.buffer.pageSize", String.valueOf((4 << 20) - Platform.LONG_ARRAY_OFFSET)),
             // On, it keeps one session's jars from another's. Off, sessions share a class loader, and so the code
-            // that Spark has generated, whose compiling was 5% of the time in journal/cost-of-a-query.md; this switch
+            // that Spark has generated, whose compiling was 5% of the time in journal/measurements/cost-of-a-query.md; this switch
             // alone was not measured. A session that adds an artifact is isolated all the same.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // A night's queries have much of that code in common, and Spark's cache of 100 classes would forget it at

@@ -5,7 +5,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, CodeGenerator, ExprCode}
 import org.apache.spark.sql.types._
 
-/** Mends the operations that Spark gets wrong for long decimals. See journal/bug-long-decimals-rounded.md. */
+/** Mends the operations that Spark gets wrong for long decimals. See journal/bugs/long-decimals-rounded.md. */
 private object ExactDecimals {
   private val DigitsKeptByNegation: Int = 34
   private val DigitsKeptByDouble: Int = 15

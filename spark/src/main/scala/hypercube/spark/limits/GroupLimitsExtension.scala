@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.window.WindowExec
 
 /**
  * Keeps the aggregate functions that hold all of a group's values, such as `collect_list`, from filling an executor's heap.
- * Spark does not manage that memory. See journal/bounding-groups-and-plans.md.
+ * Spark does not manage that memory. See journal/decisions/bounding-groups-and-plans.md.
  *
  * Name it before the join's extension. Spark then runs its rule last, once the vector operators have been chosen.
  */

@@ -19,7 +19,7 @@ import org.apache.spark.sql.internal.SQLConf
  * Refuses a query whose plan would fill the driver's heap, as one does that doubles with each view, CTE or SQL function.
  *
  * Spark analyses each use of a view or a function by itself, with all the rules, so this one adds those parts up as they are
- * made. CTEs are copied only after analysis, and are counted beforehand. See journal/bounding-groups-and-plans.md.
+ * made. CTEs are copied only after analysis, and are counted beforehand. See journal/decisions/bounding-groups-and-plans.md.
  *
  * @param settings the session's, since a view is analysed under settings of its own
  */

@@ -17,7 +17,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
  * themselves, and is put there as each call is resolved. That changes the built-in functions of the whole process.
  *
  * For that reason it is off on a user's own Spark until it is named. Name it on a driver that people share, so that one
- * constant cannot crash it. See journal/bug-constant-crashes-gateway.md for what it costs.
+ * constant cannot crash it. See journal/bugs/constant-crashes-gateway.md for what it costs.
  */
 class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {

@@ -75,7 +75,7 @@ private[spark] object ProbeOrder {
   /**
    * Whether the session's blocks may run as probes. That spares a grid's survey, its copies and its indexes. It is off on
    * a cluster, where a task that runs away from its shard fetches the rows, so that a block's estimate could not be exact.
-   * Turn it on there once those fetches are part of the block's ledger (journal/vector-joins.md).
+   * Turn it on there once those fetches are part of the block's ledger (journal/decisions/vector-joins.md).
    */
   def isAllowedIn(session: SparkSession): Boolean =
     session.sparkContext.isLocal && HypercubeSettings.mayProbe(session.sessionState.conf)

@@ -46,7 +46,7 @@ object HypercubeSettings {
   // With this and two other changes, a query of a night cost 10 core-nanoseconds a transfer and not 45, in a night of
   // 2,000 and not 198; alone, it took a night of 200 from 54 s to 53. It is off because a query that stands alone has
   // nothing to share. `night` turns it on unless given --no-share; do so too for a batch of your own with many
-  // similar queries. See "Covering queries" in journal/reduce-then-join.md, and journal/earlier-figures.md.
+  // similar queries. See "Covering queries" in journal/decisions/reduce-then-join.md, and journal/measurements/earlier-figures.md.
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
   private val Vector =
@@ -86,7 +86,7 @@ object HypercubeSettings {
     setting("blockRows", 65536, "The most rows in a block of the shuffle, and in a batch of the join.")
   private val Slices = setting("slices", 0, "The slices that each cell is cut into; 0 goes by the work.")
   // It lets tests on small data reach every optimisation. It is off because it ignores their costs, and no gain in
-  // speed was measured. Turn it on only in tests, as the fuzzer of journal/fuzzing.md does. It has no entry of its
+  // speed was measured. Turn it on only in tests, as the fuzzer of journal/checks/fuzzing.md does. It has no entry of its
   // own.
   private val Eager =
     setting("eager", false, "For tests: reduce, fold, band, prune and split wherever possible, whatever it costs.")

@@ -11,11 +11,11 @@ public final class ReaderSettings {
             "parquet.page.verify-checksum.enabled", "true",
             // On, a filter skips pages too, a gain that we have not measured. To skip pages, Spark must skip single
             // values of other columns, which it cannot do for wide decimals. Turn it on when Spark can; see
-            // journal/bug-filter-fails-over-decimal-arrays.md.
+            // journal/bugs/filter-fails-over-decimal-arrays.md.
             "parquet.filter.columnindex.enabled", "false",
             // On, a file's ranges are read at once, a gain that we have not measured. A vectored read of a local file
             // waits for the JVM's common pool, which may be waiting for the read. Turn it on when Parquet no longer
-            // does that; see journal/load-versions.md.
+            // does that; see journal/decisions/load-versions.md.
             "parquet.hadoop.vectored.io.enabled", "false");
 
     private ReaderSettings() {}

@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.expressions.{AttributeSet, BinaryComparison
 /**
  * One input of a block, and the lookups that complete it to a hop: those that give it a key or a measure by which it meets
  * other inputs, as the owner of an account or a converted amount, and those that filter it by comparing a value with its own.
- * As atoms of their own they would hide the hop's keys and bounds from the multiway join (journal/unseen-nights.md).
+ * As atoms of their own they would hide the hop's keys and bounds from the multiway join (journal/measurements/unseen-nights.md).
  */
 private[spark] final case class HopLookups(host: Int, steps: Seq[ProbeOrder.Step]) {
   def members: Seq[Int] = host +: steps.map(_.guest)

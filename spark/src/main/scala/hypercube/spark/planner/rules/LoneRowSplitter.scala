@@ -43,7 +43,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
 /**
  * A ranking within a nearly unique key, as when the latest version of each row is chosen, gives 1 to nearly all rows. So
  * only the rows whose keys repeat in their tables go through the window. The others are a plain scan, which filters and
- * semi-joins thin like any other (journal/repeated-keys.md).
+ * semi-joins thin like any other (journal/decisions/repeated-keys.md).
  *
  * @param query is analysed, and has its WITHs inlined
  */

@@ -24,7 +24,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
- * Chooses which steps of a batch's query are computed once if they have several readers (journal/stages.md).
+ * Chooses which steps of a batch's query are computed once if they have several readers (journal/decisions/stages.md).
  *
  *   - A step that makes an arbitrary choice or rounds a floating sum always is, since its readers must agree.
  *   - A grouping is if one reader needs all its groups anyway, and it has a self-join below it or only one key. Others

@@ -2,7 +2,7 @@ package hypercube.spark.runtime.scope
 
 /**
  * Java 17 often puts off the stop of a thread in compiled code until that thread's next pause. That may come seconds
- * later, when it has gone on to code that must not be stopped. See journal/bug-stop-arrives-late.md.
+ * later, when it has gone on to code that must not be stopped. See journal/bugs/stop-arrives-late.md.
  */
 private[spark] object PendingStop {
   private val MostPauses = 100

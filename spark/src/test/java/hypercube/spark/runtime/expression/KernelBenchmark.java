@@ -26,7 +26,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 
 /**
- * Prints the thread's CPU time in nanoseconds a row, as the median of several turns, for journal/kernels.md: Spark's
+ * Prints the thread's CPU time in nanoseconds a row, as the median of several turns, for journal/decisions/kernels.md: Spark's
  * code over its own rows, kernels over words, kernels over a shard, and merely reading the shard's columns.
  */
 final class KernelBenchmark {

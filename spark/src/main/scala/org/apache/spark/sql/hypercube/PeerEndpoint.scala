@@ -137,7 +137,7 @@ object PeerEndpoint {
   private val Name = "hypercube-peer"
   private val HeaderBytes = 5
 
-  /** What Spark's transport, TCP and IP add to a message and its answer. It was measured: see journal/relaying.md. */
+  /** What Spark's transport, TCP and IP add to a message and its answer. It was measured: see journal/decisions/relaying.md. */
   val EnvelopeBytes: Int = 315
 
   /** If the port is taken, the next ones are tried, as for Spark's own. */

@@ -42,7 +42,7 @@ public final class ConfirmingNameNode extends NameNode {
     /**
      * HDFS's asynchronous log numbers a change before it writes it. A flush in between, such as {@link DurableReplies}
      * asks for, counts that change as journalled. The retry cache also tells a repeated call that the change has
-     * succeeded. See journal/bug-edit-acknowledged-unjournalled.md and bug-repeated-rename-is-acknowledged-unsaved.md.
+     * succeeded. See journal/bugs/edit-acknowledged-unjournalled.md and bug-repeated-rename-is-acknowledged-unsaved.md.
      */
     private static Configuration withSynchronousLog(Configuration settings) {
         var own = new HdfsConfiguration(settings);

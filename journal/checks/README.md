@@ -1,0 +1,30 @@
+# Checks
+
+How the promises were tested, and what each check found.
+
+- [Making the suite pass every time](a-steady-suite.md)
+- [Chance failures](chance-failures.md)
+- [The check after the bug round](check-after-the-bug-round.md)
+- [The check of changes, stages and shards](check-of-changes-and-shards.md)
+- [A record of power losses, backups and drains](check-of-power-losses-and-backups.md)
+- [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
+- [The check of takeovers](check-of-takeovers.md)
+- [Independent checks of the fixes for lost data and wrong answers](check-of-the-bug-fixes.md)
+- [The check of the final code](check-of-the-final-code.md)
+- [The check of the first fixes after the audit](check-of-the-first-fixes.md)
+- [The check of the fourth fixes after the audit](check-of-the-fourth-fixes.md)
+- [The check of the last fixes after the audit](check-of-the-last-fixes.md)
+- [The check of the second fixes after the audit](check-of-the-second-fixes.md)
+- [The check of the third fixes after the audit](check-of-the-third-fixes.md)
+- [Other people's tests](conformance.md)
+- [An erasure-coded file is synced after all](erasure-coded-files.md)
+- [The faults on a secure cluster](faults-on-a-secure-cluster.md)
+- [Checking the promises from outside](faults.md)
+- [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)
+- [Testing the join from outside](fuzzing.md)
+- [Trying to get round the security fixes](getting-round-the-guards.md)
+- [Fuzzing what we parse](hostile-bytes.md)
+- [The last check](last-check.md)
+- [Where the documents promised less than the brief](limits-against-the-brief.md)
+- [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
+- [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)

@@ -1,0 +1,85 @@
+# Decisions
+
+Each entry has the problem, the options that were tried with their numbers, and the reason for the choice.
+
+- [Batches, the order of the loops, and sums](batches.md)
+- [Starting from another form's covering query](borrowed-covers.md)
+- [Bounding groups and plans](bounding-groups-and-plans.md)
+- [Bounds, however they are spelled](bounds.md)
+- [What a reduced query promises before its first pass](ceilings.md)
+- [Changing tables](changing-tables.md)
+- [The cold start of a night](cold-start.md)
+- [Keys that collide](colliding-keys.md)
+- [Computed inputs as temporary tables](computed-tables.md)
+- [The journals confirm the NameNode's lead for every call](confirming-the-lead.md)
+- [CSV: exact values, and the number of the bad line](csv.md)
+- [Bounds from the layout's degrees](degree-bounds.md)
+- [Leaving joins to Spark](doing-no-harm.md)
+- [Equal queries run once](equal-queries.md)
+- [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
+- [One round for many queries](families.md)
+- [The fixed costs of a night](fixed-costs.md)
+- [A night over tables that others keep](foreign-tables.md)
+- [Letting 400 analysts into one Spark driver](guarding-connect.md)
+- [Joins that left cores idle](idle-cores.md)
+- [Leaving rows where they lie](in-place.md)
+- [The local join](kernel.md)
+- [Expressions as kernels over words](kernels.md)
+- [Running, and checking, a night that is too large to repeat](large-runs.md)
+- [Sides that are too large to copy, and stages that are too large to lay out](large-sides.md)
+- [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
+- [Layered SQL](layered-sql.md)
+- [Layout at load: the encoding pays, and sorting does not](layout.md)
+- [Load versions: one rename, and nothing else, publishes](load-versions.md)
+- [Planning and running a long round](long-rounds.md)
+- [Where the join meets Spark's optimiser](meeting-spark.md)
+- [The memory of reductions at full size](memory-of-reductions.md)
+- [Moving executors between gateways](moving-executors.md)
+- [Plain names](names.md)
+- [Narrow indexes, and one region at a time](narrow-indexes.md)
+- [In which order a night runs its queries](night-order.md)
+- [The night runner: a thin client that trusts only published folders](night-runner.md)
+- [What a night's queries share](night-sharing.md)
+- [A night that needs no client](night-without-a-client.md)
+- [Cliffs in the local join](no-cliffs.md)
+- [One active gateway](one-active-gateway.md)
+- [One estimate for the whole query](one-ledger.md)
+- [What one lost machine may cost](one-lost-machine.md)
+- [One scheduler](one-scheduler.md)
+- [One version for a request, and for a session that moves](one-version-per-request.md)
+- [Ordering the passes](ordering-the-passes.md)
+- [Placement that is ours](placement.md)
+- [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
+- [A lost or slow machine costs its own shards](recovery-by-shard.md)
+- [Reduce, then join](reduce-then-join.md)
+- [An exchange that grows as the square root of the cluster](relaying.md)
+- [Charging what Spark fetches again](repeated-fetches.md)
+- [Keeping which keys repeat](repeated-keys.md)
+- [The night's page: data in a file that draws itself](report-page.md)
+- [Requests that the stock client sends twice](requests-sent-twice.md)
+- [A machine that returns with an empty or an old disk](returning-machines.md)
+- [Rounding a fold](rounding-a-fold.md)
+- [The rows that have a figure of their own](rows-outside-the-estimate.md)
+- [A budget for each key's searches](search-budget.md)
+- [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
+- [The work that was set aside](set-aside.md)
+- [The search for shares](share-search.md)
+- [One cube for several queries: measured, and not built](sharing-a-cube.md)
+- [Cells that do not fit](sifting.md)
+- [Not waiting for a silent machine](silent-machines.md)
+- [What is new since a version](since.md)
+- [Skew: weighted slots and split blocks, against SharesSkew](skew.md)
+- [Everything through CALL](sql-surface.md)
+- [Stages, and a root operator that reduces when it runs](stages.md)
+- [Gateways that stall, crash, or never start](stalls-and-crashes.md)
+- [Standing on Spark](standing-on-spark.md)
+- [Storing the layout](storing-the-layout.md)
+- [Telling a client that its connection is gone](stray-clients.md)
+- [Keeping the daemons alive, and quick to notice silence](supervising.md)
+- [One queue for all tests](test-suite.md)
+- [The time to a night's first result](the-first-result.md)
+- [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
+- [Errors are known by their types](typed-errors.md)
+- [Groups, sorts and windows over batches](vector-grouping.md)
+- [Joins as vector operators](vector-joins.md)
+- [From the shards to the result in batches](vector-pipelines.md)

@@ -1,0 +1,187 @@
+# The ladder of real clusters
+
+Each step asks what one computer cannot answer. [large-runs.md](../decisions/large-runs.md) has the rehearsals, and bench/results/ the records.
+
+All machines were virtual, with AMD EPYC cores of 2.6 GHz and 4 GiB for each core, 2 to 3 ms apart. Their traffic passed through tunnels that use their own cores. Three more machines of 8 cores
+coordinated. Every figure is one run. The monitors count sent bytes on several devices of a tunnel, so the records' `usage.network_bytes` is about three times too high there.
+In the first run the kernels received 584 GB, the scans of HDFS included, against the night's own count of 492.
+
+## 32 machines of 8 cores
+
+**Question.** Do a full machine's memory, disk and recovery hold over a real network? A machine has 24 million transfers here, as at full size.
+One computer of 32 cores holds four such machines at most, where a quarter of the rows never leave their machine and a lost one takes a quarter of the cores.
+So it cannot show what the layout's exchange, the triangles' tiles or a power cut cost among 32. The first run is of 0206446c, which rebuilds the whole
+layout after a loss, so that its findings can steer recovery by shard and the scheduler.
+
+**A second question, on the same machines.** In that night the workers were 40% busy, and most of the 32 queries in flight were waiting for a pass. Is the number in flight the limit,
+or the slowest machine? Local executors have no round trip and no uneven hosts, so they cannot tell. The same night is run again, cold, with 192 in flight and no fault.
+
+| 0206446c, 768 million transfers, 2,000 queries | Seconds | First result | Executors busy | Sent, GB |
+|---|--:|--:|--:|--:|
+| 32 in flight, power cut at 358 s | 622 | 125 | 31% | 492 |
+| 192 in flight, no fault, nothing to append | 456 | 145 | 33% | 341 |
+
+Memory and disks held: no worker had under 4.6 GB of memory, 5.9 GB of data disk or 18 GB of scratch free. The first run's sample was checked, and no answer was wrong. The second has the same digest of all rows.
+
+**Our first guess, too few in flight, was wrong.** Half of the results were out after 326 s against 358, and 12 s of that difference is the append. At any time about three machines had 45 to 60% of their CPU
+taken by their hosts, each for 3 to 10 minutes, and every pass waits for the slowest. The executors needed 1,536 CPU-seconds each, which is 192 s of 8 cores.
+
+## 250 machines of 1 core
+
+**Question.** Does the full-size mesh hold? With 250 executors and 4,000 shards, is the layout never built again without a fault, and does a pass take under 300 ms?
+One computer has the memory for about 60 executors, and they share its cores, so it shows neither the relay grid at this size nor a pass's latency.
+The same machines also race relays against direct messages, which relaying.md left open.
+
+| b0ce3758, 60 million transfers, 200 queries | Result |
+|---|---|
+| Relays, power cut at halfway | 381 s, with 100 results after 214 s. No wrong answer in the sample |
+| Direct messages, no fault | Stopped at 330 s with 88 results |
+| The layout | Built once, in 25 s. Six moves away from slow machines took 4.5 to 10.6 s each, in the background. The lost machine's 16 shards were back after 5.0 s |
+| A pass, with one query at a time | About 130 ms, from the slope between queries of 5 and of 75 passes |
+| The plain triangle | 17 s on 249 cells. It shuffled its estimate, and the busiest worker had 1.03 times the mean |
+
+**The mesh holds, and relays stay. But the rate is far too low:** 0.8 queries a second with 32 in flight, where the full size needs about 10. So under load a pass took about 2 s, against a must of 300 ms.
+An executor spent a quarter of a CPU-second on each query, on hardly any data, and a query that left 10,000 rows sent 46 MB. [cost-of-a-pass.md](cost-of-a-pass.md) has what was done about it.
+
+## 32 machines again
+
+**Question.** With recovery by shard, shards that move away from slow machines, the one scheduler and cheaper twin messages, does the night take 6 minutes, and does a lost worker cost at most 1.10 times?
+The first runs were held up by machines whose hosts took half of their CPU for minutes, which a local test only imitates. Two cold nights, one with the power cut and one without.
+
+| 4bd9ac90 | Seconds | First result | Executors busy | Sent, GB | Rows shuffled |
+|---|--:|--:|--:|--:|--:|
+| Power cut at 312 s | 419 | about 100 | 39% | 409 | 12.8 billion |
+| No fault, nothing to append | 379 | about 85 | 38% | 341 | 7.5 billion |
+
+Both have the digest of the run whose sample was checked. The lost shards were back after 6.0 s. The ratio is 1.10, but the runs differ in more than the fault: by 6 s of append, and because the
+cross-border triangle shuffled 8.9 billion rows in the first, where 0206446c shuffled 2.6. On the 31 workers that were left, the plain triangle got 22 cells and took 34 s.
+
+**The cores were still idle for over half of the time,** with up to 384 queries in flight. Of eight threads for passes, 1.4 to 5.7 were running, and the others had no work.
+
+## Both sizes, after the cures
+
+**Question.** Do the cures for what those runs showed work where the faults were seen? On 32 machines, reductions had waited for memory and for room on their links. On 250, a pass had a large fixed cost.
+Each cure was tested only with members in one process, which have no network and no slow hosts. One cold night with a power cut at each size, since the full size depends on both.
+
+**fc5b5b16 hung on 32 machines.** It had 1,907 results after 305 s, with the power cut at 226 s. Then the workers stood idle for 260 s, until we stopped it. The 93 queries that were left all waited for their reductions,
+and were of a few forms. We gave the machines back before we had seen the hang, so there are no stacks, only logs. The layout had had six generations by then.
+
+**Question.** Is the hang gone with its fix, under the same moves of shards and the same loss? It did not show in any local run, where covering queries end long before shards have moved twice.
+
+The cause was found by reading, three times independently: a covering query that was handed from generation to generation could be left unfinished by a middle one ([recovery-by-shard.md](../decisions/recovery-by-shard.md)).
+
+| fe2dfc7f, power cut at 240 s | |
+|---|---|
+| The night | **326 s,** against a must of 360 and an aim of 180. The digest is that of the checked run. The layout had ten generations in it, and the loss was mended in 10 s |
+| The first result | After about 85 s, of which the append took 17 and the layout 25 |
+| Executors busy | 45%. Hosts took 4% of the CPU, where they had taken 7 to 11%, so part of the gain is luck |
+| The most that a query shuffled | 1.2 times its estimate |
+| The plain triangle, alone | 24.5 s on 22 cells of 31 workers |
+
+No night without a fault was run at this commit, so the cost of the loss was measured only at 4bd9ac90.
+
+**Two gaps.** The cross-border triangle again planned 8.9 billion rows, where other runs shuffled about a third of that. Both times it was among the first queries to start. It ran for 248 s, and sent a third of the night's bytes. [long-rounds.md](../decisions/long-rounds.md) has the cause.
+And 26 queries still have the cap of 10^15 for their bound.
+
+| 250 machines, 200 queries | b0ce3758 | fe2dfc7f |
+|---|--:|--:|
+| The night, with a power cut at halfway, s | 381 | **227** |
+| Half of the results, s | 214 | 127 |
+| Queries a second, before the cut | 0.8 | 2.1 |
+| The first layout, s | 25 | 15 |
+| The loss mended, s | 5.0 | 5.9 |
+| Sent, GB | 82 | 61 |
+| The plain triangle, s | 17.1 | 12.0 |
+
+The digests agree. The second build also has more queries in flight, and we did not time the changes one by one, nor a pass. The machines were 47% busy, and their executors 26%.
+We take the tunnels for most of the difference. The full size needs about 10 queries a second, so **the fixed cost of a query on 250 machines is still the main risk.**
+
+## Six billion transfers
+
+**What could be had.** 446 core-hours were left, which hold 250 machines of 8 cores for 13 minutes. Starting them, formatting, generating and loading take about nine of those, and the first result one more.
+The same hours hold 128 such machines for 25 minutes, which should be enough for all 6 billion transfers and all 2,000 queries, on half of the 2,000 workers. We chose that.
+
+**A first question, for 6 machines.** Does a machine of 8 cores and 32 GB hold 47 million transfers, twice the most so far, through a whole night with relays and a power cut?
+The large run cannot be repeated, and one computer has the memory for only three such machines, which are too few to relay.
+
+**The question for 128 machines.** Does the night over 6 billion transfers end, with right answers, while a machine dies, and how long does it take?
+Nothing smaller passes 2^32 rows in a table, or has 300 million keys in a filter.
+
+| Cold, 2,000 queries, with a power cut at halfway | 6 machines, 73d2f93e | 128 machines, 2c600296 |
+|---|--:|--:|
+| Transfers | 282 million | **6 billion** |
+| The night, s | 381 | **614** |
+| The append; the first layout, s | 12; 42 | 33; 56 |
+| The first result; half of them, s | about 85; 281 | 149; 370 |
+| The loss mended, s | 6.8 | 9.8 |
+| Executors busy, by night.json | 51% | 44% |
+| Executors' CPU time for each transfer, µs | 32 | 43 |
+| Sent, GB | 106 | 4,419 |
+| The most that a query shuffled, over its estimate | 1.5 | 1.06 |
+| Least free memory, data disk and scratch on a worker, GB | 4.9, 3.6, 20 | 4.6, 1.2, 12 |
+
+No query failed or ran twice. The six relayed although they were so few (`spark.hypercube.directPeers = 2`), their coordinators had four cores, and their answers were not checked.
+The one query at exactly 1.5 times its estimate fetched all its rows twice, which is what its reserve is for.
+
+**The small run was worth more than we expected.** Its NameNode exited without any fault, which led to [a bug that could lose an acknowledged change](../bugs/edit-acknowledged-unjournalled.md).
+The large run had the fix, and no failover.
+
+**Getting started took 7 minutes,** from asking for the 131 machines to the night's start: 128 s to start them, about 60 to copy the build and format, 112 to generate, 69 to load and 35 to restart.
+Copying had taken four minutes for 250 machines. We now sent the jars' contents as one zstd archive of 148 MB instead of 980, without the native code for RocksDB, QUIC and other platforms, and without the client's class archive.
+The tables are generated with day 90 apart, in 18 bytes a transfer, since the earlier way would have overfilled the data disks.
+
+**Where the 614 s went,** by the monitors and night.json. [The kernel](../decisions/semi-join-kernel.md), [borrowed covers](../decisions/borrowed-covers.md) and [the work for each shard](work-for-each-shard.md) followed from this. None of them has been timed at this size.
+
+| Seconds | Workers busy | What ran | What we suspect |
+|---|--:|---|---|
+| 0 to 33 | 2% for 20 s | The append of 67 million rows | The gateway reads 2,048 footers on eight threads, each from another machine |
+| 33 to 62 | 11 to 16% | Checking, and the census | The gateway used 5.5 of its 8 cores |
+| 62 to 118 | 24 to 37% | The layout | Free memory fell at a steady rate meanwhile, so the VMs' first touch of heap pages may set the pace |
+| 118 to 580 | 30 to 89% | The queries | In one look, 281 of about 320 queries in flight waited for a reduction. For about 90 s in all, up to 200 reductions waited for memory. Shards were dealt anew by speed eight times |
+| 580 to 614 | 7 to 11% | The last 70 queries, mostly rings of eight | Their reductions had taken up to 540 s, and they were then joined on few cores |
+
+Of the bytes, the layout took about 500 GB and the two unfiltered triangles 1,065. Another 71 queries took 2,300 GB, and the median query 78 MB. The gateway itself sent up to 138 MB a second by its monitor, for a reason that we do not know.
+49 queries had the cap of 10^15 for their bound.
+
+**The plain triangle, alone,** took 72 s on 119 cells of 127 machines. It shuffled exactly its estimate of 42 billion rows, where the textbook cube ships 180, and its busiest cell had 1.05 times the mean cell's rows.
+The workers were nearly idle for its last 20 s. Its count was not checked.
+
+With twice the machines, the first 120 s and the last 35 would shrink little. So we expect about 400 s on 250 machines, and not 300.
+
+## Layered SQL on 8 machines
+
+**Question.** Does layered SQL scale out? With 500 queries at scale 96 on 8 machines of 8 cores, does a payment and query cost at most 1.3 times the CPU time that it does on one such machine at scale 12?
+One computer has neither the memory for eight such executors nor a network between them, and several shortcuts of the vector operators apply only when all shards are in one process.
+
+| 1a5e1956, 500 layered queries, no fault | One machine, embedded, scale 12 | 8 machines, scale 96 |
+|---|--:|--:|
+| The night; half of the results, s | 241; 141 | 549; 202 |
+| CPU-seconds, with the gateway's | 1,670 | 18,015 |
+| CPU time for a payment and query | 1 | **1.35** |
+| Cores busy | 86% | 49% |
+| Rows shuffled by blocks | 44 million | 1,878 million |
+| Sent, GB | | 607 |
+| Bounds at the cap | 6 | 47 |
+
+No query failed or ran twice. DuckDB answered 33 of the cluster's queries, drawn at random, and all 33 match. The single machine's answers were not checked.
+
+**It scales, a little worse than the 1.3 that we wanted, and it nearly filled the disks:** one worker had 159 MB of its 23 GB of scratch left. The last 23 queries took the last 125 s.
+The queries that sent the most have a stage of 65 to 120 million rows. Its lookups in small tables are probes on one machine, and each was a round on the cluster.
+
+## 300 machines of 1 core
+
+**What could be had.** 67 core-hours were left. Starting 1,000 machines alone takes about 180, and starting 250 of 8 cores about 110. So neither can be had. 300 of one core can be held for about 12 minutes, start-up included.
+
+**Question.** Does relaying carry 300 machines, with a million transfers each, through the triangle and 50 queries while one loses power? The 250 had a quarter of those rows each.
+The passes have also been rewritten since, and have run only among a few local executors.
+
+| 0a0aa3fd, 300 million transfers, 50 queries, `patience.seconds = 20` | |
+|---|---|
+| The night, with a power cut at 69 s | **101 s.** The append took 6, the layout 20, and the first result came after 54 |
+| Answers | A part of 43 was compared exactly, and 7 were held against lower bounds. None was wrong, and no query failed or ran twice |
+| The loss | Its shard was built again in 5.7 s |
+| The plain triangle, alone | 31.7 s. It shuffled exactly its estimate, and its busiest cell had 1.03 times the mean. Its 249 cells left 50 machines idle |
+| Executors busy | 24% |
+
+**It carries them.** To save time, the nodes were not restarted after the load, so the JVMs were not new. None of the 50 queries was an unfiltered triangle.
+The run says little about 1,000 machines: at this size a large message still goes straight to its receiver, and above 512 it is relayed.
