@@ -16,8 +16,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Bounds from the layout's degrees](degree-bounds.md)
 - [Leaving joins to Spark](doing-no-harm.md)
 - [Equal queries run once](equal-queries.md)
-- [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
-- [One round for many queries](families.md)
+- [What the estimate means for a query of several blocks](estimates-of-several-blocks.md). **Superseded** by [One estimate for the whole query](one-ledger.md)
+- [One round for many queries](families.md). **Superseded** by [Reduce, then join](reduce-then-join.md)
 - [The fixed costs of a night](fixed-costs.md)
 - [A night over tables that others keep](foreign-tables.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
@@ -34,12 +34,12 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Planning and running a long round](long-rounds.md)
 - [Where the join meets Spark's optimiser](meeting-spark.md)
 - [The memory of reductions at full size](memory-of-reductions.md)
-- [Moving executors between gateways](moving-executors.md)
+- [Moving executors between gateways](moving-executors.md). **Superseded** by [One active gateway](one-active-gateway.md)
 - [Plain names](names.md)
 - [Narrow indexes, and one region at a time](narrow-indexes.md)
 - [In which order a night runs its queries](night-order.md)
-- [The night runner: a thin client that trusts only published folders](night-runner.md)
-- [What a night's queries share](night-sharing.md)
+- [The night runner: a thin client that trusts only published folders](night-runner.md). **Superseded** by [A night that needs no client](night-without-a-client.md)
+- [What a night's queries share](night-sharing.md). **Superseded** by [Reduce, then join](reduce-then-join.md)
 - [A night that needs no client](night-without-a-client.md)
 - [Cliffs in the local join](no-cliffs.md)
 - [One active gateway](one-active-gateway.md)
@@ -62,7 +62,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The rows that have a figure of their own](rows-outside-the-estimate.md)
 - [A budget for each key's searches](search-budget.md)
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
-- [The work that was set aside](set-aside.md)
+- [The work that was set aside](set-aside.md). **Superseded** by [One scheduler](one-scheduler.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)

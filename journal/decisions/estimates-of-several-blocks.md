@@ -1,5 +1,7 @@
 # What the estimate means for a query of several blocks
 
+**Superseded** by [One estimate for the whole query](one-ledger.md).
+
 **The problem.** The fault harness took the letters "estimat" anywhere in standard error as proof that the estimate came first, and all
 its queries had one block of inner joins. An audit pointed out both. So nothing had ever held the printed figure against anything.
 

@@ -1,5 +1,7 @@
 # One round for many queries
 
+**Superseded** by [Reduce, then join](reduce-then-join.md).
+
 Families were removed after `d414503`. [Covering queries](reduce-then-join.md) share filters instead of tuples.
 
 ## The problem

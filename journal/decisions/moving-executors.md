@@ -1,5 +1,7 @@
 # Moving executors between gateways
 
+**Superseded** by [One active gateway](one-active-gateway.md).
+
 ## The problem
 
 An executor belongs to one driver, and a 4 GiB machine has room for one. A lone query should have them all, and two busy gateways

@@ -1,5 +1,7 @@
 # The night runner: a thin client that trusts only published folders
 
+**Superseded** by [A night that needs no client](night-without-a-client.md).
+
 ## The problem
 
 A night is thousands of mostly sub-second queries, and must outlive a gateway or its own client. So each query must cost the runner

@@ -1,5 +1,7 @@
 # What a night's queries share
 
+**Superseded** by [Reduce, then join](reduce-then-join.md).
+
 The resident columns were removed after `d414503`. [The layout](reduce-then-join.md) has taken their place.
 
 ## The problem

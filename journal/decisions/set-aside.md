@@ -1,5 +1,7 @@
 # The work that was set aside
 
+**Superseded** by [One scheduler](one-scheduler.md).
+
 One scheduler for all queries, nights that run without a client, one active gateway with standbys, and the tools for large runs were built on top of
 `167f65e`. They were 12,000 lines of product code that nobody had audited, and their test run failed. So they were set aside when the work turned to
 correctness. Their own commits are gone. Their files are kept whole as the commit `9338e7d`, and `d7f398b` restores the tree of `167f65e`.

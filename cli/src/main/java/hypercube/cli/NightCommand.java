@@ -77,7 +77,8 @@ final class NightCommand extends ClientCommand {
     QueryOptions options;
 
     // It makes each query's figures its own, and no gain in speed was measured. It is off because equal queries would
-    // run twice, and a night of 200 took 54 s and not 53 (journal/measurements/earlier-figures.md). Turn it on to measure single
+    // run twice, and a night of 200 took 54 s and not 53 (journal/measurements/earlier-figures.md). Turn it on to
+    // measure single
     // queries. See journal/decisions/equal-queries.md and journal/decisions/reduce-then-join.md.
     @Option(
             names = "--no-share",

@@ -44,7 +44,8 @@ final class QueryOptions {
     boolean pairwise;
 
     // It gives strictly one round, and needs no memory for a layout. It is off because a night of 200 took about 120
-    // s reduced, and before the reduction had done 77 in 330 s (journal/measurements/earlier-figures.md). Turn it on for a small
+    // s reduced, and before the reduction had done 77 in 330 s (journal/measurements/earlier-figures.md). Turn it on
+    // for a small
     // night, where the layout does not pay. See journal/decisions/reduce-then-join.md.
     @Option(
             names = "--no-reduce",

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Every mark names an entry in the README, and every entry names the files that have its marks. */
+/** Every mark names an entry in docs/known-issues.md, and every entry names the files that have its marks. */
 class KnownIssueEntriesTest {
     private static final Path ROOT = Path.of("..");
     private static final String WITHOUT_A_TEST = "cannot be forced on one machine";
@@ -31,7 +31,7 @@ class KnownIssueEntriesTest {
     @Test
     void marksAndEntriesMatch() throws IOException {
         Set<String> entries = new TreeSet<>();
-        testsByEntry(Files.readString(ROOT.resolve("README.md")))
+        testsByEntry(Files.readString(ROOT.resolve("docs/known-issues.md")))
                 .forEach((name, tests) -> tests.forEach(test -> entries.add(name + " in " + test)));
         Set<String> marks = new TreeSet<>();
         for (Path source : testSources()) {
@@ -52,17 +52,17 @@ class KnownIssueEntriesTest {
 
     @Test
     void anEntryNamesItsTestsOrSaysWhyItHasNone() {
-        String heading = "# Title\n\n- Other\n\n## Known issues\n\nWorst first.\n";
+        String heading = "# Known issues\n\nWorst first.\n\n## One area\n";
         assertEquals(
                 Map.of("one", List.of("OneTest", "test_one"), "two", List.of()),
-                testsByEntry(heading + "\n- **one**: It\n  hangs. (`OneTest`, `test_one`)\n- **two**: It "
-                        + WITHOUT_A_TEST + ".\n\n## Next\n\n- Other"));
+                testsByEntry(heading + "\n- **one**: It\n  hangs. (`OneTest`, `test_one`)\n\n## Next\n\n- **two**: It "
+                        + WITHOUT_A_TEST + ".\n"));
         assertThrows(AssertionError.class, () -> testsByEntry(heading + "\n- **one**: It hangs.\n"));
         assertThrows(AssertionError.class, () -> testsByEntry(heading + "\n- It hangs. (`OneTest`)\n"));
     }
 
     private static Map<String, List<String>> testsByEntry(String page) {
-        String[] items = page.split("\n## Known issues\n")[1].split("\n## ")[0].split("\n- ");
+        String[] items = page.split("\n- ");
         Map<String, List<String>> testsByEntry = new TreeMap<>();
         for (String item : List.of(items).subList(1, items.length)) {
             Matcher entry = ENTRY.matcher(item.split("\n\n")[0].strip().replaceAll("\\s+", " "));

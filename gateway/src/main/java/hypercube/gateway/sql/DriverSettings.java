@@ -62,7 +62,8 @@ public final class DriverSettings {
             // array, and must fit in 4 MiB with its header, or the collector gives it up to twice what Spark counts.
             Map.entry("spark.buffer.pageSize", String.valueOf((4 << 20) - Platform.LONG_ARRAY_OFFSET)),
             // On, it keeps one session's jars from another's. Off, sessions share a class loader, and so the code
-            // that Spark has generated, whose compiling was 5% of the time in journal/measurements/cost-of-a-query.md; this switch
+            // that Spark has generated, whose compiling was 5% of the time in journal/measurements/cost-of-a-query.md;
+            // this switch
             // alone was not measured. A session that adds an artifact is isolated all the same.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // A night's queries have much of that code in common, and Spark's cache of 100 classes would forget it at
