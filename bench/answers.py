@@ -45,7 +45,7 @@ class KeptAnswers:
     def check(self, sql, result):
         """Whether the Parquet files in the folder `result` hold the answer, as a multiset. If not, prints why."""
         self.keep(sql)
-        if fault := self._fault(sql, result):
+        if fault := self.fault(sql, result):
             print(f"WRONG {result}: {fault}")
         return not fault
 
@@ -54,7 +54,8 @@ class KeptAnswers:
         if loaded := vars(self).pop("_oracle", None):
             loaded.db.close()
 
-    def _fault(self, sql, result):
+    def fault(self, sql, result):
+        """Why the folder does not hold the kept answer, or None if it does."""
         if not any(result.glob("*.parquet")):
             return "there is no result"
         kept, actual = self._read(sql), f"read_parquet('{result}/*.parquet')"

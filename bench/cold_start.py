@@ -28,8 +28,8 @@ THREADS = {
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--nights", nargs="+", choices=WORKLOADS, default=race.USUAL_NIGHTS)
-    add("--scale", type=int, default=6, help="as in the race (default: 6)")
+    add("--nights", nargs="+", choices=WORKLOADS, default=("varied", "layered", "marketplace"))
+    add("--scale", type=int, default=6, help="millions of rows in the main table (default: 6)")
     add("--queries", type=int, default=150, help="in each night; 0 only loads the tables (default: 150)")
     add("--seed", type=int, default=1)
 
@@ -37,8 +37,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> None:
     """The loaded stores stay under --work for the next time."""
     for name in options.nights:
-        own = {"workload": name, "transfers": options.scale * race.TRANSFERS_PER_SCALE}
-        data = tables.of(argparse.Namespace(**vars(options) | own))
+        data = tables.of(race.for_night(name, "cold", options))
         home, folder = options.work / f"home-{data.label}", options.work / f"cold-{name}"
         system = engine.Engine(["--home", home], options.work)
         if not home.exists():

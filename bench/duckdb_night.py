@@ -14,21 +14,25 @@ from oracle import Cost, Oracle
 IN_FLIGHT = 4
 
 
-def time_night(answers: KeptAnswers, queries: list[str]) -> Cost:
-    """Neither loading the tables nor finding each query's better join order is on the clock.
+class DuckDbNight:
+    """Neither loading the tables nor finding each query's better join order is on the clock."""
 
-    The join order is a setting of the whole database, so the queries of one order run before those of the other.
-    """
-    queries_by_order = collections.defaultdict(list)
-    for sql in queries:
-        queries_by_order[answers.cost(sql).order].append(sql)
-    answers.release_memory()
-    with Oracle(answers.tables, native=True, memory=answers.memory).db as database:
-        start, cpu_start = time.perf_counter(), time.process_time()
-        for order, group in queries_by_order.items():
-            database.execute(order)
-            run_together(database, group, answers.tables.work)
-        return Cost(time.perf_counter() - start, time.process_time() - cpu_start)
+    name = "DuckDB"
+
+    def __init__(self, answers: KeptAnswers, queries: dict[Path, str]) -> None:
+        self.answers, self.queries = answers, queries
+        self.queries_by_order = collections.defaultdict(list)
+        for sql in queries.values():
+            self.queries_by_order[answers.cost(sql).order].append(sql)
+
+    def time(self) -> Cost:
+        """The join order is a setting of the whole database, so the queries of one order run before the other's."""
+        with Oracle(self.answers.tables, native=True, memory=self.answers.memory).db as database:
+            start, cpu_start = time.perf_counter(), time.process_time()
+            for order, group in self.queries_by_order.items():
+                database.execute(order)
+                run_together(database, group, self.answers.tables.work)
+            return Cost(time.perf_counter() - start, time.process_time() - cpu_start)
 
 
 def run_together(database: duckdb.DuckDBPyConnection, queries: list[str], work: Path) -> None:

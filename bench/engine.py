@@ -1,6 +1,7 @@
 """The system under test, driven through its command line as a user would."""
 
 import contextlib
+import copy
 import json
 import os
 import shutil
@@ -22,6 +23,17 @@ class Engine:
         self.place, self.launcher, self.deadline = place, root / "hypercube", None
         self.log = work / "hypercube.log"
         self.settings = [word for setting in settings for word in ("--set", setting)]
+
+    def at(self, home):
+        """The same build and settings, over another --home."""
+        other = copy.copy(self)
+        other.place = ["--home", home]
+        return other
+
+    def start_cluster(self, shape):
+        """`shape` has `machines`, `cores` and `memory`. The last two may be None."""
+        sizes = {"--machines": shape.machines, "--cores": shape.cores, "--memory": shape.memory}
+        self.run("cluster", "up", *(word for pair in sizes.items() if pair[1] for word in pair))
 
     def start(self, *words, java_options=""):
         """Starts a command, for `finish` to wait for."""
@@ -113,8 +125,7 @@ def opened(options):
     engine = Engine(["--home", home], options.work, options.set)
     try:
         if options.machines:
-            shape = {"--machines": options.machines, "--cores": options.cores, "--memory": options.memory}
-            engine.run("cluster", "up", *(word for pair in shape.items() if pair[1] for word in pair))
+            engine.start_cluster(options)
         yield engine
     finally:
         engine.run("cluster", "down")

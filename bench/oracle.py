@@ -17,6 +17,7 @@ from engine import cores
 WRITTEN_ORDER = "SET disabled_optimizers = 'join_order,build_side_probe_side'"
 OWN_ORDER = "SET disabled_optimizers = ''"
 FIRST_TRY_SECONDS = 60
+HALF_OF_MEMORY = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2
 SPARKS_FUNCTIONS = {
     "array_join(x, glue)": "array_to_string(x, glue)",
     "collect_list(x)": "list(x)",
@@ -41,11 +42,10 @@ class Oracle:
 
     def __init__(self, tables, native, memory=None):
         data = tables.local()
-        half_of_memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2
         self.db = duckdb.connect(
             config={
                 "threads": cores(),
-                "memory_limit": memory or f"{half_of_memory}B",
+                "memory_limit": memory or f"{HALF_OF_MEMORY}B",
                 "temp_directory": str(data.parent / f"duckdb-spill-{os.getpid()}"),
                 "max_temp_directory_size": f"{shutil.disk_usage(data).free // 4}B",
             }

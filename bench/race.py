@@ -1,152 +1,213 @@
-"""Races nights against DuckDB, and shows which queries and operators take the CPU time.
+"""Races cold nights on a local cluster against DuckDB and ClickHouse.
 
-Our nights are cold, on the embedded store, and timed from the command's start to its end. DuckDB runs four queries at
-a time over native tables. The engines take turns, and a night with a wrong answer or a failed query earns no ratio.
+Our nights are timed from the command's start to its end. The peers run four queries at a time over native tables. The
+engines take turns, and a night of ours with a wrong answer or a failed query earns no figure.
 """
 
 import argparse
-import resource
+import collections
 import shutil
+import signal
+import statistics
 import sys
-import time
-from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any, Protocol
 
+import cold_night
 import cpu_each
 import engine
 import night_folder
 import tables
 import yardstick
+from cold_night import CPU, WALL, Figures, Shape
 from record import Record
 from workloads import WORKLOADS
 
-USUAL_NIGHTS = ("varied", "layered", "marketplace")
+USUAL_NIGHTS = ("securities", "layered")
+PEERS = ("duckdb", "clickhouse")
 TRANSFERS_PER_SCALE = 1_000_000
+STANDARD = {"scale": 96, "queries": 1000}
+SMALL = {"scale": 24, "queries": 400}
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--nights", nargs="+", choices=WORKLOADS, default=USUAL_NIGHTS, help=f"(default: {' '.join(USUAL_NIGHTS)})")
-    add("--scale", type=int, default=6, help="size of the data; the varied night's millions of transfers (default: 6)")
-    add("--queries", type=int, default=200, help="in each night (default: 200)")
+    add("--small", action="store_true", help="for single changes: --scale {scale} --queries {queries}".format(**SMALL))
+    add("--scale", type=int, help=f"millions of rows in the main table (default: {STANDARD['scale']})")
+    add("--queries", type=int, help=f"in each night (default: {STANDARD['queries']})")
+    add("--machines", nargs="+", type=int, default=[4], metavar="N", help="0 is the embedded store (default: 4)")
+    add("--cores", help="of each executor (default: an equal share, at least 2)")
+    add("--memory", help="of each executor, such as 2g")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a session setting of our nights")
+    add("--peers", nargs="*", choices=PEERS, default=PEERS, help="name none to time our side alone (default: both)")
     add("--seed", type=int, default=1)
     add("--query-seed", type=int, help="other nights over the same data (default: --seed)")
-    add("--runs", type=int, default=3, help="timed nights of each engine; 0 for none (default: 3)")
-    add("--sample", type=int, default=200, metavar="N", help="DuckDB runs and checks N queries at most (default: 200)")
-    add("--profile", type=int, default=50, metavar="N", help="show the CPU time of N queries; 0 for none (default: 50)")
+    add("--runs", type=int, default=3, help="timed nights of each; 0 only prepares data and answers (default: 3)")
+    add("--sample", type=int, default=200, metavar="N", help="peers run, and we check, N queries (default: 200)")
+    add("--profile", type=int, default=0, metavar="N", help="show the CPU time of N queries, on the embedded store")
     add("--only", default="", metavar="TEXT", help="profile only queries that have this in their names")
     add("--limit", type=float, metavar="SECONDS", help="give up on a night of ours that takes longer")
-    add(
-        "--checkouts",
-        nargs="+",
-        type=Path,
-        default=[engine.ROOT],
-        metavar="DIR",
-        help="time their ./hypercube, in turn",
-    )
+    add("--checkouts", nargs="+", type=Path, default=[engine.ROOT], metavar="DIR", help="time their builds, in turn")
 
 
-@dataclass
+class Peer(Protocol):
+    name: str
+    queries: dict[Path, str]
+    """Those of the sample that it runs."""
+
+    def time(self) -> Any:
+        """Runs them once, and gives the `seconds` and `cpu_seconds`."""
+
+
 class Timings:
     """One engine's nights."""
 
-    seconds: list[float] = field(default_factory=list)
-    cpu_seconds: list[float] = field(default_factory=list)
-    first_result_seconds: list[float] = field(default_factory=list)
+    def __init__(self) -> None:
+        self.runs: dict[str, list[float]] = collections.defaultdict(list)
+
+    def add(self, figures: Figures) -> None:
+        for name, value in figures.items():
+            self.runs[name].append(value)
 
     def __str__(self) -> str:
-        kinds = {"": self.seconds, "CPU ": self.cpu_seconds, "first result ": self.first_result_seconds}
-        return "; ".join(kind + ", ".join(f"{run:.1f}" for run in runs) + " s" for kind, runs in kinds.items() if runs)
+        return "; ".join(
+            f"{name} " + ", ".join(str(round(run, 1)) for run in runs) + ("" if isinstance(runs[0], int) else " s")
+            for name, runs in self.runs.items()
+        )
 
 
 def run(options: argparse.Namespace) -> None:
-    """Races every night, also after one has failed, and prints the ratios of all last."""
+    """Races every night, also after one has failed, and prints the figures of all last."""
+    settle(options)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped too.
+    summary, failed = [], False
+    totals: dict[str, Figures] = collections.defaultdict(lambda: {WALL: 0, CPU: 0})
+    for name in options.nights:
+        try:
+            race = Race(name, options)
+            summary += race.run()
+            for label, timings in race.ours.items():
+                for figure in (WALL, CPU):
+                    totals[label][figure] += statistics.median(timings.runs[figure])
+        except SystemExit as failure:
+            summary.append(f"{name} night FAILED: {failure}")
+            print(summary[-1])
+            failed = True
+    print("", *summary, sep="\n")
+    if failed:
+        sys.exit(1)
+    for label, total in totals.items():
+        print(f"All nights, by medians, {label}: total wall {total[WALL]:.1f} s, total CPU {total[CPU]:.1f} s")
+
+
+def settle(options: argparse.Namespace) -> None:
+    """Fills in the race's size, and exits if an option is wrong."""
+    for name, usual in (SMALL if options.small else STANDARD).items():
+        if getattr(options, name) is None:
+            setattr(options, name, usual)
     options.checkouts = [checkout.resolve() for checkout in options.checkouts]
     for checkout in options.checkouts:
         if not (checkout / "hypercube").is_file():
             sys.exit(f"{checkout} is not a checkout: it has no ./hypercube.")
     if min(options.scale, options.queries, options.sample) < 1 or min(options.runs, options.profile) < 0:
         sys.exit("--scale, --queries and --sample must be at least 1, and --runs and --profile at least 0.")
-    summary, failed = [], False
-    for name in options.nights:
-        try:
-            summary += Race(name, options).run()
-        except SystemExit as failure:
-            summary.append(f"{name} night FAILED: {failure}")
-            print(summary[-1])
-            failed = True
-    print("", *summary, sep="\n")
-    sys.exit(1 if failed else 0)
+    if any(machines != 0 and machines < 3 for machines in options.machines):
+        sys.exit("--machines must be at least 3, or 0 for the embedded store.")
+
+
+def for_night(name: str, benchmark: str, shared: argparse.Namespace) -> argparse.Namespace:
+    """The options that name one night's queries and tables."""
+    own = {"benchmark": f"{benchmark}-{name}", "workload": name, "transfers": shared.scale * TRANSFERS_PER_SCALE}
+    return argparse.Namespace(**vars(shared) | own)
 
 
 class Race:
-    """One night, run by each checkout and by DuckDB."""
+    """One night, run by each checkout on each shape, and by the peers."""
 
     def __init__(self, name: str, shared: argparse.Namespace) -> None:
-        own = {"benchmark": f"race-{name}", "workload": name, "transfers": shared.scale * TRANSFERS_PER_SCALE}
-        self.options = options = argparse.Namespace(**vars(shared) | own)
+        self.options = options = for_night(name, "race", shared)
         self.record = Record.new(options)
         self.folder, self.homes = self.record.folder / "queries", self.record.folder / "homes"
         yardstick.write(options, self.folder, options.queries)
         self.queries = night_folder.read(self.folder)
         self.sample = dict(yardstick.sample(self.folder, options.seed, options.sample))
+        self.shapes = [Shape(machines, options.cores, options.memory) for machines in dict.fromkeys(options.machines)]
         self.systems = {
             f"{number}-{checkout.name}": engine.Engine(
-                ["--home", self.homes / str(number)], options.work, root=checkout
+                ["--home", self.homes / str(number)], options.work, options.set, root=checkout
             )
             for number, checkout in enumerate(options.checkouts, 1)
         }
+        self.ours: dict[str, Timings] = collections.defaultdict(Timings)
 
     def run(self) -> list[str]:
-        """Prints the profile, and gives the lines of the summary. It exits if an answer is wrong."""
+        """Prints the profile, and gives the lines of the summary. It exits if an answer of ours is wrong."""
         options = self.options
         title = f"{options.workload} night: {len(self.queries)} queries, scale {options.scale}, {engine.cores()} cores"
         print(f"\n{title}")
         self.record.figure(title)
         try:
-            for system in self.systems.values():
-                system.load(tables.of(options))
+            peers = self._prepare_peers()
+            if options.runs or options.profile:
+                for system in self.systems.values():
+                    system.load(tables.of(options))
             if options.runs:
-                self._race()
+                self._race(peers)
             if options.profile:
                 self._profile()
         finally:
             self.record.answers.release_memory()
             shutil.rmtree(self.homes, ignore_errors=True)
-        self.record.check()
+        if options.runs or options.profile:
+            self.record.check()
         return list(self.record.facts["ratios"])
 
-    def _race(self) -> None:
-        ours, theirs = {label: Timings() for label in self.systems}, Timings()
+    def _prepare_peers(self) -> list[Peer]:
+        """Does the work that is not timed and is kept for next time: the data, the answers, and the peers' trials."""
+        from duckdb_night import DuckDbNight  # The peers are installed only after the options have been read.
+
+        answers = self.record.answers
+        peers: list[Peer] = []
+        if "duckdb" in self.options.peers:
+            peers.append(DuckDbNight(answers, self.sample))
+        for sql in self.sample.values():
+            answers.keep(sql)
+        answers.release_memory()
+        if "clickhouse" in self.options.peers:
+            from clickhouse_night import ClickHouseNight
+
+            clickhouse = ClickHouseNight(answers, self.sample)
+            for line in clickhouse.failures():
+                self.record.figure(f"  {line}")
+            if clickhouse.queries:
+                peers.append(clickhouse)
+        return peers
+
+    def _race(self, peers: list[Peer]) -> None:
+        theirs = {peer: Timings() for peer in peers}
         for number in range(self.options.runs):
-            self._time_duckdb(theirs)
-            print(f"  DuckDB: {theirs}")
-            for label, system in self.systems.items():
-                self._time_ours(system, self.record.folder / label / f"night-{number}", ours[label])
-                print(f"  {label}: {ours[label]}")
-        scaled = f", scaled from {len(self.sample)} queries" if len(self.sample) < len(self.queries) else ""
-        self.record.figure(f"  DuckDB{scaled}: {theirs}")
-        for label, timings in ours.items():
-            self.record.figure(f"  {label}: {timings}")
-            self.record.ratio("    time / DuckDB's", timings.seconds, theirs.seconds)
-            self.record.ratio("    CPU time / DuckDB's", timings.cpu_seconds, theirs.cpu_seconds)
+            for peer, timings in theirs.items():
+                cost, factor = peer.time(), len(self.queries) / len(peer.queries)
+                timings.add({WALL: factor * cost.seconds, CPU: factor * cost.cpu_seconds})
+                print(f"  {peer.name}: {timings}")
+            for build in self.systems:
+                for shape in self.shapes:
+                    self._time_ours(build, shape, number)
+        for peer, timings in theirs.items():
+            scaled = f", scaled from {len(peer.queries)} queries" if len(peer.queries) < len(self.queries) else ""
+            self.record.figure(f"  {peer.name}{scaled}: {timings}")
+        for label, ours in self.ours.items():
+            self.record.figure(f"  {label}: {ours}")
+            for peer, timings in theirs.items():
+                self.record.ratio(f"    time / {peer.name}'s", ours.runs[WALL], timings.runs[WALL])
+                self.record.ratio(f"    CPU time / {peer.name}'s", ours.runs[CPU], timings.runs[CPU])
 
-    def _time_duckdb(self, timings: Timings) -> None:
-        import duckdb_night  # Needs DuckDB, which is installed only after the options have been read.
-
-        cost = duckdb_night.time_night(self.record.answers, list(self.sample.values()))
-        factor = len(self.queries) / len(self.sample)
-        timings.seconds.append(factor * cost.seconds)
-        timings.cpu_seconds.append(factor * cost.cpu_seconds)
-
-    def _time_ours(self, system: engine.Engine, out: Path, timings: Timings) -> None:
-        start, epoch_start, cpu_start = time.monotonic(), time.time(), cpu_seconds_of_children()
-        with system.limited_to(self.options.limit):
-            night = system.run("night", self.folder, "--out", out)
-        timings.seconds.append(time.monotonic() - start)
-        timings.cpu_seconds.append(cpu_seconds_of_children() - cpu_start)
-        first_result = min(query["completion_seconds"] for query in night["queries"])
-        timings.first_result_seconds.append(night["started_epoch_millis"] / 1000 - epoch_start + first_result)
+    def _time_ours(self, build: str, shape: Shape, number: int) -> None:
+        out, label = self.record.folder / build / f"night-{shape.machines}-{number}", f"{build}, {shape}"
+        with cold_night.fresh_copy(self.systems[build], shape) as system:
+            self.ours[label].add(cold_night.time_night(system, shape, self.folder, out, self.options.limit))
+        print(f"  {label}: {self.ours[label]}")
         for name, sql in self.sample.items():
             self.record.expect(out / name, sql)
 
@@ -160,11 +221,6 @@ class Race:
             return
         for label, system in self.systems.items():
             profiles = cpu_each.measure(system, chosen, self.record.folder / label / "profile", self.record)
-            self.record.figure(f"  {label}, {len(chosen)} queries one at a time, warm:")
+            self.record.figure(f"  {label}, embedded, {len(chosen)} queries one at a time, warm:")
             cpu_each.compare(profiles, chosen, self.record)
             self.record.answers.release_memory()
-
-
-def cpu_seconds_of_children() -> float:
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
