@@ -1,7 +1,8 @@
 """A night as ClickHouse runs it: four queries at a time over MergeTree tables, each result written as Parquet.
 
-An untimed trial first runs each query alone, and checks its answer. Only the queries that pass are timed, so ClickHouse
-is charged for the others as for an average one. The verdicts and the tables are kept under --work.
+An untimed trial first runs each query alone, finds the better of its written join order and ClickHouse's own, and
+checks its answer. Only the queries that pass are timed, so ClickHouse is charged for the others as for an average one.
+The trials' outcomes and the tables are kept under --work.
 """
 
 import hashlib
@@ -14,7 +15,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import clickhouse_sql
 import engine
@@ -33,10 +34,17 @@ SETTINGS = {
 }
 """The first five give standard SQL's answers, and the last two give it what DuckDB has."""
 
+WRITTEN_ORDER = "SET query_plan_optimize_join_order_limit = 0"
+OWN_ORDER = "SET query_plan_optimize_join_order_limit = DEFAULT"
 MOST_VALUES_IN_A_DICTIONARY = 10_000
 MOST_NAMED = 10
 RESULT = "result.parquet"
 OUT_OF_MEMORY = "MEMORY_LIMIT_EXCEEDED"
+
+
+class Trial(NamedTuple):
+    order: str
+    fault: str | None
 
 
 class ClickHouseNight:
@@ -46,9 +54,9 @@ class ClickHouseNight:
         self.answers, tables = answers, answers.tables
         self.database = Database(tables.work / f"clickhouse-{tables.label}")
         in_own_process(self.database.load, {name: tables.local() / name for name in tables.names})
-        verdicts = self._verdicts(set(queries.values()))
-        self.queries = {name: sql for name, sql in queries.items() if not verdicts[sql]}
-        self.failed = {name: verdicts[sql] for name, sql in queries.items() if verdicts[sql]}
+        self.trials = self._trials(set(queries.values()))
+        self.failed = {name: fault for name, sql in queries.items() if (fault := self.trials[sql].fault)}
+        self.queries = {name: sql for name, sql in queries.items() if name not in self.failed}
 
     def failures(self) -> list[str]:
         """Prints each query that ClickHouse cannot run and why, and gives the lines for the summary."""
@@ -62,24 +70,24 @@ class ClickHouseNight:
     def time(self) -> Cost:
         """Exits if a query that passed its trial now has a wrong answer."""
         with tempfile.TemporaryDirectory(dir=self.answers.tables.work) as out:
-            results = {Path(out, name): sql for name, sql in self.queries.items()}
+            results = {Path(out, name): (sql, self.trials[sql].order) for name, sql in self.queries.items()}
             cost: Cost = in_own_process(self.database.run_together, results)
             for name, sql in self.queries.items():
                 if fault := self._fault(sql, Path(out, name)):
                     sys.exit(f"{name} passed its trial in ClickHouse, and now has {fault}.")
         return cost
 
-    def _verdicts(self, queries: set[str]) -> dict[str, str | None]:
-        """Why each query fails, or None. A verdict holds for one translator, one set of settings and these cores."""
+    def _trials(self, queries: set[str]) -> dict[str, Trial]:
+        """A kept trial holds for one translator, one set of settings and one number of cores."""
         rules = Path(clickhouse_sql.__file__).read_bytes() + Path(__file__).read_bytes()
-        file = self.database.folder / f"verdicts-{engine.cores()}-{hashlib.sha256(rules).hexdigest()[:16]}.json"
-        verdicts: dict[str, str | None] = json.loads(file.read_text()) if file.exists() else {}
+        file = self.database.folder / f"trials-{engine.cores()}-{hashlib.sha256(rules).hexdigest()[:16]}.json"
+        trials = {sql: Trial(*kept) for sql, kept in json.loads(file.read_text()).items()} if file.exists() else {}
         with tempfile.TemporaryDirectory(dir=self.answers.tables.work) as out:
-            results = {Path(out, str(number)): sql for number, sql in enumerate(queries - verdicts.keys())}
-            for result, error in in_own_process(self.database.run_each, results).items():
-                verdicts[results[result]] = error or self._fault(results[result], result)
-        file.write_text(json.dumps(verdicts))
-        return verdicts
+            results = {Path(out, str(number)): sql for number, sql in enumerate(queries - trials.keys())}
+            for result, (order, error) in in_own_process(self.database.try_each, results).items():
+                trials[results[result]] = Trial(order, error or self._fault(results[result], result))
+        file.write_text(json.dumps(trials))
+        return trials
 
     def _fault(self, sql: str, result: Path) -> str | None:
         """ClickHouse has no timestamps without a zone, so the zone is first taken off its result's."""
@@ -119,37 +127,45 @@ class Database:
                     session.query("OPTIMIZE TABLE unfinished FINAL")
                     session.query(f"RENAME TABLE unfinished TO {name}")
 
-    def run_each(self, results: dict[Path, str]) -> dict[Path, str | None]:
-        """Runs each query alone and under a time limit, and gives its error or None."""
-        errors: dict[Path, str | None] = dict.fromkeys(results)
-        with self._connect():
-            for result, sql in results.items():
-                try:
-                    self._run(clickhouse_sql.translate(sql), result, FIRST_TRY_SECONDS)
-                except (RuntimeError, clickhouse_sql.Untranslatable) as error:
-                    errors[result] = re.sub(r"\s+", " ", str(error))[:300]
-        return errors
+    def try_each(self, results: dict[Path, str]) -> dict[Path, Trial]:
+        with self._connect():  # Keeps the database open between the queries' own connections.
+            return {result: self._try(sql, result) for result, sql in results.items()}
 
-    def run_together(self, results: dict[Path, str]) -> Cost:
-        """A query that runs out of memory beside others runs again alone, at the end."""
-        translated = {result: clickhouse_sql.translate(sql) for result, sql in results.items()}
+    def run_together(self, results: dict[Path, tuple[str, str]]) -> Cost:
+        """Takes each query with its order. One that runs out of memory beside others runs again alone, at the end."""
+        work = [(clickhouse_sql.translate(sql), order, result) for result, (sql, order) in results.items()]
         with self._connect():
             start, cpu_start = time.perf_counter(), time.process_time()
             with ThreadPoolExecutor(IN_FLIGHT) as pool:
-                attempts = {result: pool.submit(self._run, sql, result) for result, sql in translated.items()}
-            for result, attempt in attempts.items():
+                attempts = [(query, pool.submit(self._run, *query)) for query in work]
+            for query, attempt in attempts:
                 if OUT_OF_MEMORY in str(attempt.exception()):
                     print("ClickHouse ran out of memory, and runs one query again alone.")
-                    self._run(translated[result], result)
+                    self._run(*query)
                 else:
                     attempt.result()
             return Cost(time.perf_counter() - start, time.process_time() - cpu_start)
 
-    def _run(self, translated: str, result: Path, most_seconds: int = 0) -> None:
+    def _try(self, sql: str, result: Path) -> Trial:
+        """The second order is stopped once it has lost."""
+        seconds: dict[str, float] = {}
+        for order in (WRITTEN_ORDER, OWN_ORDER):
+            try:
+                limit = min([FIRST_TRY_SECONDS, *seconds.values()])
+                seconds[order] = self._run(clickhouse_sql.translate(sql), order, result, limit)
+            except (RuntimeError, clickhouse_sql.Untranslatable) as error:
+                fault = re.sub(r"\s+", " ", str(error))[:300]
+        return Trial(min(seconds, key=seconds.__getitem__), None) if seconds else Trial(OWN_ORDER, fault)
+
+    def _run(self, translated: str, order: str, result: Path, most_seconds: float = 0) -> float:
+        """Gives the seconds that it took."""
         result.mkdir(parents=True, exist_ok=True)
         with self._connect() as session:
+            session.query(order)
             session.query(f"SET max_execution_time = {most_seconds}")
+            start = time.perf_counter()
             (result / RESULT).write_bytes(session.query(translated, "Parquet").bytes())
+            return time.perf_counter() - start
 
     def _connect(self) -> Any:
         import chdb  # Loads half a gigabyte of code, which only ClickHouse's own processes need.
