@@ -105,6 +105,24 @@ class NightTest {
     }
 
     @Test
+    void aNightRecordsWhatItsLayoutAndItsGatewayCost() throws Exception {
+        terminal.json("load", "edges=edges");
+        terminal.write("rings/ring.sql", Files.readString(terminal.folder().resolve("batch/analyst-1/7.sql")));
+
+        var night = terminal.json("night", "rings", "--out", "reduced");
+        assertEquals(night.at("/queries/0/completion_seconds"), night.get("first_result_seconds"));
+        double waited = night.get("layout_seconds").asDouble();
+        assertTrue(0 < waited && waited < night.get("first_result_seconds").asDouble(), night::toString);
+        assertTrue(night.get("layout_rows").asLong() >= 99, night::toString);
+        assertTrue(night.get("spark_tasks").asLong() > 0, night::toString);
+        assertTrue(night.get("gateway_cpu_seconds").asDouble() > 0, night::toString);
+
+        var pure = terminal.json("night", "rings", "--out", "pure", "--no-reduce");
+        assertEquals(0, pure.get("layout_seconds").asDouble());
+        assertEquals(0, pure.get("layout_rows").asLong());
+    }
+
+    @Test
     void aNightOutlivesAFrozenGateway() throws Exception {
         try {
             var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");

@@ -23,7 +23,7 @@ import hypercube.spark.query.{
 import hypercube.spark.runtime.{DriverLivenessProbes, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
-import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.hypercube.{PlanInternals, SchedulerProbes}
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
@@ -71,6 +71,12 @@ object Hypercube {
   /** Designs the layout for the queries that have been expected, and starts to build it, unless their tables are small. */
   def startLayout(session: classic.SparkSession): Unit =
     session.withActive(BatchLookahead.startBuilding(session, HypercubeSettings.tuning(session.sessionState.conf)))
+
+  /** The time so far in which the layout of the session's batch was being designed, or one of its queries waited for it. */
+  def layoutWaitSeconds(session: classic.SparkSession): Double = QueryReducer.layoutWaitSeconds(session)
+
+  /** All the tasks that Spark's scheduler has launched in this driver, for whichever session. */
+  def tasksLaunched(context: SparkContext): Long = SchedulerProbes.tasksLaunchedBy(context)
 
   /**
    * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the

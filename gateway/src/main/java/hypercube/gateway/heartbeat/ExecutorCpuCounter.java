@@ -26,7 +26,7 @@ public final class ExecutorCpuCounter {
         HEARD_NANOS.add(nanos);
     }
 
-    static long nanosOfThisProcess() {
+    public static long nanosOfThisProcess() {
         return SYSTEM.getProcessCpuTime();
     }
 }

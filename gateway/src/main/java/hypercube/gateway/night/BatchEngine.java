@@ -69,8 +69,8 @@ public interface BatchEngine {
     /** Does the work while no query that is suspected of crashing a gateway runs. Those fail with QUERY_SUSPECTED. */
     void withoutSuspects(Runnable work);
 
-    /** What the executors have used since the last call. */
-    CpuUse takeCpuUse();
+    /** What the engine has used since the last call. */
+    NightUsage takeUsage();
 
     /** Whether the driver's own cores run the tasks. */
     boolean isLocal();

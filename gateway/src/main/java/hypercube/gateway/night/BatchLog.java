@@ -37,7 +37,7 @@ final class BatchLog {
     private final Map<String, BatchQueryRecord> entries = new LinkedHashMap<>();
     private final Set<String> runaways = new TreeSet<>();
     private final List<String> notes = new ArrayList<>();
-    private CpuUse cpu;
+    private NightUsage usage;
     private Instant runningSince;
 
     /**
@@ -60,8 +60,7 @@ final class BatchLog {
                 .map(night -> night.takeovers() + 1)
                 .orElse(0);
         this.finalError = earlier.filter(night -> night.isLastOf(terms.id())).map(BatchSummary::error);
-        this.cpu = earlier.map(night -> new CpuUse(night.executorCpuSeconds(), night.cores()))
-                .orElse(CpuUse.NONE);
+        this.usage = earlier.map(BatchSummary::usage).orElse(NightUsage.NONE);
         earlier.ifPresent(night -> runaways.addAll(night.runaways()));
         names.forEach(name -> entries.put(name, BatchQueryRecord.waiting(name, List.of())));
         earlier.ifPresent(night -> night.queries().forEach(query -> entries.replace(query.name(), carriedOver(query))));
@@ -152,8 +151,8 @@ final class BatchLog {
         return runaways.add(name);
     }
 
-    synchronized void add(CpuUse used) {
-        cpu = cpu.plus(used);
+    synchronized void add(NightUsage used) {
+        usage = usage.plus(used);
     }
 
     synchronized void fail(String name, CodedFailure why) {
@@ -208,8 +207,11 @@ final class BatchLog {
                 clock.millis(),
                 deadline().map(Instant::toEpochMilli).orElse(null),
                 seconds,
-                cpu.seconds(),
-                cpu.cores(),
+                usage.executorCpuSeconds(),
+                usage.cores(),
+                usage.gatewayCpuSeconds(),
+                usage.sparkTasks(),
+                usage.layoutSeconds(),
                 runaways.stream().filter(entries::containsKey).toList(),
                 List.copyOf(entries.values()));
     }

@@ -72,7 +72,7 @@ final class BatchRunner {
 
     /** Returns how the night has ended, which {@link #conclude} makes known. */
     BatchSummary run(Duration pinRenewal) {
-        engine.takeCpuUse();
+        engine.takeUsage();
         CompletableFuture<Void> work = BackgroundThreads.run(Failable.asRunnable(this::runAll))
                 .exceptionally(failure -> {
                     stopped.complete(CodedFailure.of(failure));
@@ -214,7 +214,7 @@ final class BatchRunner {
                         EqualQueries.countDistinct(all)));
         CompletableFuture.allOf(sampleRun, dispatcher.submit(rest)).join();
         if (!all.isEmpty()) {
-            logbook.add(engine.takeCpuUse());
+            logbook.add(engine.takeUsage());
         }
     }
 
@@ -245,7 +245,7 @@ final class BatchRunner {
         var renewing = CompletableFuture.<Void>completedFuture(null);
         var saving = CompletableFuture.<Void>completedFuture(null);
         while (!BackgroundThreads.awaitAtMost(end, BETWEEN_SAVES)) {
-            logbook.add(engine.takeCpuUse());
+            logbook.add(engine.takeUsage());
             if (saving.isDone()) {
                 saving = attempt(Failable.asRunnable(() -> folder.save(logbook.soFar())));
             }

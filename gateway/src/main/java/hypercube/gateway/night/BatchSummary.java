@@ -38,6 +38,9 @@ public record BatchSummary(
         double seconds,
         double executorCpuSeconds,
         int cores,
+        double gatewayCpuSeconds,
+        long sparkTasks,
+        double layoutSeconds,
         List<String> runaways,
         List<BatchQueryRecord> queries) {
 
@@ -73,6 +76,10 @@ public record BatchSummary(
         return with(status, error, null, queries);
     }
 
+    NightUsage usage() {
+        return new NightUsage(executorCpuSeconds, cores, gatewayCpuSeconds, sparkTasks, layoutSeconds);
+    }
+
     @JsonProperty("complete")
     long complete() {
         return count(BatchQueryRecord.Status.COMPLETE);
@@ -91,6 +98,11 @@ public record BatchSummary(
     @JsonProperty("busy_fraction")
     Double busyFraction() {
         return cores * seconds > 0 ? executorCpuSeconds / (cores * seconds) : null;
+    }
+
+    @JsonProperty("first_result_seconds")
+    Double firstResultSeconds() {
+        return completionSecondsAt(0);
     }
 
     @JsonProperty("completion_seconds_median")
@@ -116,6 +128,11 @@ public record BatchSummary(
     @JsonProperty("physical_rows")
     long physicalRows() {
         return queries.stream().mapToLong(BatchQueryRecord::physicalRows).sum();
+    }
+
+    @JsonProperty("layout_rows")
+    long layoutRows() {
+        return physicalRows() - shuffledRows();
     }
 
     @JsonProperty("other_rows")
@@ -161,6 +178,9 @@ public record BatchSummary(
                 seconds,
                 executorCpuSeconds,
                 cores,
+                gatewayCpuSeconds,
+                sparkTasks,
+                layoutSeconds,
                 runaways,
                 records);
     }
@@ -172,9 +192,8 @@ public record BatchSummary(
     }
 
     private String traffic() {
-        long layoutRows = physicalRows() - shuffledRows();
         return "The joins shuffled %,d rows (estimate %,d)".formatted(shuffledRows(), estimatedRows())
-                + (layoutRows > 0 ? ", and building the layout moved %,d more".formatted(layoutRows) : "")
+                + (layoutRows() > 0 ? ", and building the layout moved %,d more".formatted(layoutRows()) : "")
                 + ". In all, %,d bytes crossed between machines.".formatted(networkBytes());
     }
 
@@ -189,6 +208,6 @@ public record BatchSummary(
                 .map(BatchQueryRecord::completionSeconds)
                 .sorted()
                 .toList();
-        return sorted.isEmpty() ? null : sorted.get((int) Math.ceil(quantile * sorted.size()) - 1);
+        return sorted.isEmpty() ? null : sorted.get(Math.max(0, (int) Math.ceil(quantile * sorted.size()) - 1));
     }
 }

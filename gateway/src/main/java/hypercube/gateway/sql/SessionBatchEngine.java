@@ -19,8 +19,8 @@ import hypercube.gateway.access.User;
 import hypercube.gateway.heartbeat.ExecutorCpuCounter;
 import hypercube.gateway.night.BatchContext;
 import hypercube.gateway.night.BatchEngine;
-import hypercube.gateway.night.CpuUse;
 import hypercube.gateway.night.NightSubmission;
+import hypercube.gateway.night.NightUsage;
 import hypercube.gateway.night.PendingQuery;
 import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.quarantine.QueryFingerprint;
@@ -58,7 +58,7 @@ final class SessionBatchEngine implements BatchEngine {
     private final NightSubmission night;
     private final Map<String, String> chosenSettings;
     private final SessionDefinitions definitions;
-    private double cpuSeconds;
+    private NightUsage counters = NightUsage.NONE;
 
     SessionBatchEngine(ServerContext server, SparkSession session, NightSubmission night) {
         this.server = server;
@@ -231,10 +231,15 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     @Override
-    public synchronized CpuUse takeCpuUse() {
-        double before = cpuSeconds;
-        cpuSeconds = ExecutorCpuCounter.seconds(isLocal());
-        return new CpuUse(cpuSeconds - before, server.workers().cores());
+    public synchronized NightUsage takeUsage() {
+        NightUsage before = counters;
+        counters = new NightUsage(
+                ExecutorCpuCounter.seconds(isLocal()),
+                server.workers().cores(),
+                ExecutorCpuCounter.nanosOfThisProcess() / 1e9,
+                Hypercube.tasksLaunched(session.sparkContext()),
+                Hypercube.layoutWaitSeconds(session));
+        return counters.since(before);
     }
 
     @Override

@@ -74,18 +74,34 @@ class BatchLogTest {
     }
 
     @Test
-    void theBusyFractionCoversEveryGatewayAndEveryClient() {
-        logbook.add(new CpuUse(30, 8));
-        logbook.add(new CpuUse(20, 6));
+    void theUsageCoversEveryGatewayAndEveryClient() {
+        logbook.add(new NightUsage(30, 8, 4, 100, 2));
+        logbook.add(new NightUsage(20, 6, 2, 20, 0));
         var earlier = Json.read(Json.write(logbook.soFar()), BatchSummary.class);
 
         var resumed = new BatchLog(CONTEXT, BatchOptions.usual(), () -> start, BATCH, Optional.of(earlier));
-        resumed.add(new CpuUse(10, 6));
+        resumed.add(new NightUsage(10, 6, 1, 3, 1.5));
         resumed.complete("ada/ring", run("only").ended(report("only", 1), after(10), null), report("only", 1));
 
         var night = Json.read(Json.write(resumed.atTheEnd(Optional.empty())), JsonNode.class);
         assertEquals(60, night.get("executor_cpu_seconds").asDouble());
         assertEquals(0.75, night.get("busy_fraction").asDouble());
+        assertEquals(7, night.get("gateway_cpu_seconds").asDouble());
+        assertEquals(123, night.get("spark_tasks").asLong());
+        assertEquals(3.5, night.get("layout_seconds").asDouble());
+    }
+
+    @Test
+    void theFirstResultIsTheEarliestThatWasPublished() {
+        var log = new BatchLog(CONTEXT, options, () -> start, List.of("a/late", "a/early", "a/bad"), Optional.empty());
+        log.fail("a/bad", new CodedFailure(ErrorCode.FAILED, "It broke."));
+        assertTrue(Json.tree(log.soFar()).get("first_result_seconds").isNull());
+
+        log.complete("a/late", run("late").ended(report("late", 1), after(9), null), report("late", 1));
+        log.complete("a/early", run("early").ended(report("early", 1), after(4), null), report("early", 1));
+        var night = Json.tree(log.soFar());
+        assertEquals(4, night.get("first_result_seconds").asDouble());
+        assertEquals(14, night.get("layout_rows").asLong());
     }
 
     @Test
@@ -132,6 +148,9 @@ class BatchLogTest {
                 new BatchLog(context, options, () -> start, List.of("ada/bad", "ada/count"), Optional.of(earlier));
 
         resumed.requireWorthGoingOn();
+        assertEquals(
+                new NightUsage(earlier.executorCpuSeconds(), earlier.cores(), 0, 0, 0),
+                resumed.soFar().usage());
         assertEquals(List.of("ada/bad", "ada/count"), resumed.namesNotFailed());
         assertEquals(earlier.startedEpochMillis(), resumed.soFar().startedEpochMillis());
         String sql = "SELECT count(*) FROM transfers";

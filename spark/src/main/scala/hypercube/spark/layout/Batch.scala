@@ -14,6 +14,10 @@ import hypercube.spark.logical.scans.ScanGraph
  * @param hasPriority whether it gets a layout whatever the batches without priority hold
  */
 private[spark] final class Batch(val hasPriority: Boolean) {
+
+  /** Runs while the layout is being designed, or a query waits for it to be built. */
+  val layoutWait = new WaitTimer(() => System.nanoTime)
+
   private val choosing = new ReentrantLock
   private val isWarm = new AtomicBoolean
   private var unplanned = Vector.empty[ScanGraph]
@@ -69,7 +73,7 @@ private[spark] final class Batch(val hasPriority: Boolean) {
     val (more, epochThen) = synchronized((unplanned, epoch))
     if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
       val joins = if (more.nonEmpty) more else planned
-      chosen = choose(joins)
+      chosen = layoutWait.during(choose(joins))
       chosenCovers = None
       planned = joins
       standsUntil = Batch.Patience.fromNow

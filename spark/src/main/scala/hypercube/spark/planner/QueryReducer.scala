@@ -165,7 +165,11 @@ private[spark] final class QueryReducer(
 
   private def awaitGeneration(layout: ClusterLayout): LayoutGeneration = {
     val building = layout.generation(listener.layouts)
-    if (!building.isDone) batch.foreach(BatchLookahead.whileBuilding(session, _, layout, conf))
+    for (own <- batch if !building.isDone) own.layoutWait.during {
+      BatchLookahead.whileBuilding(session, own, layout, conf)
+      scope.failIfStopped()
+      building.get()
+    }
     scope.failIfStopped()
     building.get()
   }
@@ -343,6 +347,9 @@ private[spark] object QueryReducer {
   /** Notes the query as one of its session's batch. */
   def expect(session: SparkSession, optimised: LogicalPlan, hasPriority: Boolean): Seq[ScanGraph] =
     graphsOf(session, optimised).tapEach(LayoutCache.of(session.sparkContext).expect(session, _, hasPriority))
+
+  def layoutWaitSeconds(session: SparkSession): Double =
+    LayoutCache.of(session.sparkContext).batchOf(session).fold(0.0)(_.layoutWait.seconds)
 
   def expectMore(session: SparkSession, more: Boolean): Unit =
     LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectMore(more))

@@ -25,9 +25,7 @@ final class SchedulerProbes(context: SparkContext) {
     override def onOtherEvent(event: SparkListenerEvent): Unit = eventsHeard.incrementAndGet()
   })
 
-  def tasksLaunched: Long = context.taskScheduler match {
-    case scheduler: TaskSchedulerImpl => scheduler.nextTaskId.get
-  }
+  def tasksLaunched: Long = tasksLaunchedBy(context)
 
   /** No job has the tag. */
   def dagScheduler(): Unit = awaitAnswerOrLaunch(context.cancelJobsWithTagWithFuture(Name, Name))
@@ -56,9 +54,13 @@ final class SchedulerProbes(context: SparkContext) {
   }
 }
 
-private object SchedulerProbes {
+object SchedulerProbes {
   private val Name = "hypercube-probe"
   private val PollMillis = 100L
+
+  def tasksLaunchedBy(context: SparkContext): Long = context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl => scheduler.nextTaskId.get
+  }
 
   private case object Ping extends SparkListenerEvent {
     override protected[spark] def logEvent: Boolean = false
