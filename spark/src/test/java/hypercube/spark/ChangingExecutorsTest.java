@@ -369,8 +369,8 @@ class ChangingExecutorsTest {
                             .addTaskCompletionListener((TaskCompletionListener) task -> BusyPeers.UNTIL.remove());
                     return row;
                 });
-        var stored =
-                ReplicatedRdd.of(rows.rdd(), delete -> BoxedUnit.UNIT, new ReplicatedRddTest.OneRow(), rows.classTag());
+        var stored = ReplicatedRdd.of(
+                rows.rdd(), true, delete -> BoxedUnit.UNIT, new ReplicatedRddTest.OneRow(), rows.classTag());
         assertFalse(stored.lacksACopy(), "The input has one copy");
     }
 

@@ -55,7 +55,7 @@ class ReplicatedRddTest {
 
     private static JavaRDD<Integer> store(SparkContext context) {
         var rows = JavaSparkContext.fromSparkContext(context).parallelize(ROWS, 16);
-        return ReplicatedRdd.of(rows.rdd(), delete -> BoxedUnit.UNIT, new OneRow(), rows.classTag())
+        return ReplicatedRdd.of(rows.rdd(), true, delete -> BoxedUnit.UNIT, new OneRow(), rows.classTag())
                 .toJavaRDD();
     }
 

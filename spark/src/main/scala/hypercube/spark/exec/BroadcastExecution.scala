@@ -8,7 +8,7 @@ import hypercube.core.report.JoinEstimate
 import hypercube.spark.ledger.{BroadcastLedger, JoinProgress, QueryListener, RowLimit}
 import hypercube.spark.logical.{BroadcastBlock, CountedScan, Repeatability, RowBound}
 import hypercube.spark.planner.{BroadcastPlanner, MeasuredSizes}
-import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorRuntime, HypercubeConf, TaskPlace}
+import hypercube.spark.runtime.{ClusterModel, DriverRequest, DriverRuntime, ExecutorRuntime, HypercubeConf, TaskPlace}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -26,7 +26,7 @@ import org.apache.spark.util.LongAccumulator
 private[spark] final class BroadcastExecution(session: SparkSession, block: BroadcastBlock) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val progress = new JoinProgress(block.round)
-  private val gatherings = BroadcastExecution.gatherings(runtime)
+  private val gatherings = runtime.cluster.movesToDriver
   private val id = runtime.scheduler.newShuffleId()
   private val rows, bytes = session.sparkContext.longAccumulator
   private val gathered = mutable.Set.empty[Int]
@@ -36,7 +36,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
     block.names.asJava,
     block.keys.asJava,
     (block.streamedRows +: copiedRows(session, block.copied)).toArray,
-    BroadcastExecution.copies(runtime) - gatherings,
+    runtime.cluster.executors,
     gatherings
   )
 
@@ -58,7 +58,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
 
   /** A small input, counted on its way to the driver. */
   def counted(input: RDD[InternalRow], limit: RowLimit): RDD[InternalRow] = {
-    val charged = if (isExact) input else limit.chargedByTasks(input, BroadcastExecution.copies(runtime))(_ => 1)
+    val charged = if (isExact) input else limit.chargedByTasks(input, runtime.cluster.movesToAll)(_ => 1)
     BroadcastExecution.counted(charged, rows, bytes)
   }
 
@@ -81,24 +81,10 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
 
 private[spark] object BroadcastExecution {
 
-  /** For the cluster as it is. A session that forbids Spark's broadcasts gets none of ours. */
-  def planner(runtime: DriverRuntime, conf: HypercubeConf, sql: SQLConf): Option[BroadcastPlanner] = conf.stayRows
+  /** A session that forbids Spark's broadcasts gets none of ours. */
+  def planner(cluster: ClusterModel, conf: HypercubeConf, sql: SQLConf): Option[BroadcastPlanner] = conf.stayRows
     .filter(_ => conf.workers.isEmpty && sql.autoBroadcastJoinThreshold >= 0)
-    .map(
-      new BroadcastPlanner(
-        _,
-        copies(runtime),
-        sql.autoBroadcastJoinThreshold,
-        MeasuredSizes.of(SparkSession.active)(_, _)))
-
-  /** How often each row of a small input moves. */
-  def copies(runtime: DriverRuntime): Int = copies(runtime, 1)
-
-  /** The same once there are at least so many executors. */
-  def copies(runtime: DriverRuntime, executors: Int): Int =
-    gatherings(runtime) + runtime.scheduler.executors.size.max(executors)
-
-  private def gatherings(runtime: DriverRuntime): Int = if (runtime.context.isLocal) 0 else 1
+    .map(new BroadcastPlanner(_, cluster, sql.autoBroadcastJoinThreshold, MeasuredSizes.of(SparkSession.active)(_, _)))
 
   private def count(runtime: DriverRuntime, scans: Seq[RDD[InternalRow]]): Seq[Long] = {
     val bySplit = runtime.context.union(scans.zipWithIndex.map { case (scan, index) =>

@@ -3,8 +3,7 @@ package hypercube.spark.ledger
 import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.GridPlanner
-import hypercube.spark.exec.BroadcastExecution
-import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
+import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import org.apache.spark.sql.classic.SparkSession
 
 /** How often a broadcast and a grid may move one row, and the most cells of that grid. */
@@ -22,13 +21,15 @@ private[spark] object MostCopies {
    * A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again.
    */
   def of(session: SparkSession): MostCopies = {
-    val runtime = DriverRuntime.of(session.sparkContext)
+    val cluster = ClusterModel.of(session.sparkContext)
     val workers = HypercubeSettings.tuning(session.sessionState.conf).workers
-    val machines = if (runtime.context.isLocal) 1 else session.sessionState.conf.getConfString(Machines, "1").trim.toInt
-    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(machines).max(1))
+    val machines =
+      if (cluster.sharesDriversProcess) 1 else session.sessionState.conf.getConfString(Machines, "1").trim.toInt
+    val executors = cluster.executors.max(machines)
+    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, executors)
     MostCopies(
-      BroadcastExecution.copies(runtime, machines).max(workers.fold(0)(_ + 1)),
-      if (runtime.context.isLocal) cells else 2 * cells,
+      (cluster.movesToDriver + executors).max(workers.fold(0)(_ + 1)),
+      if (cluster.canLoseExecutors) 2 * cells else cells,
       cells)
   }
 }

@@ -9,6 +9,7 @@ import scala.util.control.NonFatal
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.runtime.{
+  ClusterModel,
   DriverRequest,
   DriverRuntime,
   ExecutorRuntime,
@@ -54,7 +55,7 @@ private[spark] final class RowLimit(limitRows: Long, refuse: Long => Unit) {
 
   /** For rows that are stored where they are computed, and on a second executor if there can be one. */
   def chargedForStoring(chunks: RDD[ColumnarRows]): RDD[ColumnarRows] =
-    chargedByTasks(chunks, if (chunks.context.isLocal) 0 else 1)(_.size)
+    chargedByTasks(chunks, if (ClusterModel.of(chunks.context).canLoseExecutors) 1 else 0)(_.size)
 
   /** A task that is run again after a fault is not charged again. */
   private final class Charges(copies: Int) extends RequestHandler {

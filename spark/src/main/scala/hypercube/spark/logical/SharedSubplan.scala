@@ -7,7 +7,7 @@ import java.util.concurrent.locks.ReentrantLock
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.{SameRowsRdd, StageLineage}
 import hypercube.spark.ledger.QueryListener
-import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import hypercube.spark.runtime.columnar.BatchRows
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -94,7 +94,8 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
       begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
       val charged = listener.limit.chargedForStoring(source.getOrElse(chunks))
-      ReplicatedRdd.backedBy(source, charged, scope.onDiscard)(_.size)
+      ReplicatedRdd.backedBy(source, charged, ClusterModel.of(session.sparkContext).canLoseExecutors, scope.onDiscard)(
+        _.size)
     }
     listener.moved(first.copiedRows)
     listener.sent(0, first.copiedBytes)

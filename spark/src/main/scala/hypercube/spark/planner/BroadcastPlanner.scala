@@ -13,6 +13,7 @@ import hypercube.spark.logical.{
 }
 import scala.util.chaining._
 
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, First, Last, Max, Min}
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftExistence, LeftOuter}
@@ -24,13 +25,12 @@ import org.apache.spark.sql.catalyst.util.{UnsafeRowUtils, toPrettySQL}
  * then could are the other inputs measured, where their schema or their files do not tell how large they are.
  *
  * @param leastRows a smaller input is not worth leaving in place
- * @param copies how often each row of the other inputs would move
  * @param mostGuessedBytes a table that does not know its rows is copied only up to this size
  * @param measure gives the size of a plain plan's columns at these places, or None if a row raises an error
  */
 private[spark] final class BroadcastPlanner(
     leastRows: Long,
-    copies: Int,
+    cluster: ClusterModel,
     mostGuessedBytes: Long,
     measure: (LogicalPlan, Seq[Int]) => Option[BroadcastPlanner.Size]) {
   import BroadcastPlanner._
@@ -63,7 +63,8 @@ private[spark] final class BroadcastPlanner(
     if streamedRows >= leastRows
     others = joins.inputs.filter(_ ne streamed)
     copied = others.flatMap(input => mostRows(input).map(Copied(input, _))) if copied.size == others.size
-    if copied.forall(_.rows <= MostRows) && copied.map(_.rows).sum * LeastRatio.max(2L * copies) <= streamedRows
+    if copied.forall(_.rows <= MostRows) && copied.map(_.rows).sum * LeastRatio.max(
+      2L * cluster.movesToAll) <= streamedRows
     steps <- order(Seq(streamed), copied, joins.conditions) if !mayFailEarly(steps, joins) && areSmall(others)
   } yield Choice(streamed, streamedRows, steps)
 
@@ -85,7 +86,7 @@ private[spark] final class BroadcastPlanner(
         .filter(_.rows <= MostRows)
         .fold(Double.PositiveInfinity)(size => size.rows.toDouble * fixed.map(_.dataType.defaultSize).sum + size.bytes)
     }
-    bytes.forall(_ <= MostBytes) && bytes.sum <= Runtime.getRuntime.maxMemory / HeapParts
+    bytes.forall(_ <= MostBytes) && bytes.sum <= cluster.driverHeapBytes / HeapParts
   }
 
   /** A ceiling on the rows, and on the bytes of these columns, which have no fixed width. None if there is no telling. */

@@ -1,9 +1,8 @@
 package hypercube.spark.planner
 
-import hypercube.spark.exec.BroadcastExecution
 import hypercube.spark.layout.{ClusterLayout, KeyStatistics, LaidOutDegrees, LayoutDefinition}
 import hypercube.spark.logical.scans.{CopyChoice, NumberedScan, OpenBlock, OpenedPlan, PossibleErrors, TableProbe}
-import hypercube.spark.runtime.{DriverRuntime, HypercubeConf, HypercubeSettings}
+import hypercube.spark.runtime.{ClusterModel, HypercubeConf, HypercubeSettings}
 import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -12,8 +11,9 @@ import org.apache.spark.sql.classic.SparkSession
 /** The ways of joining that a query's settings, its cluster and its layout allow. */
 private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeConf, layout: ClusterLayout) {
   private val sql = session.sessionState.conf
-  private val copies = BroadcastExecution.copies(DriverRuntime.of(session.sparkContext))
-  private val costs = CopyCosts(copies, sql.autoBroadcastJoinThreshold >= 0)
+  private val cluster = ClusterModel.planned(session)
+  private val copies = cluster.movesToAll
+  private val costs = CopyCosts(copies, cluster.driverHeapBytes, sql.autoBroadcastJoinThreshold >= 0)
 
   private val mayProbe = HypercubeSettings.mayProbe(sql)
 

@@ -244,15 +244,16 @@ private[planner] object JoinPlacement {
  * Tells when one side of a join had better be copied to each executor.
  *
  * @param copies how often each row then moves
+ * @param heapBytes of the driver, through which the rows pass
  * @param isAllowed false in a session that forbids Spark's broadcasts
  */
-private[planner] final case class CopyCosts(copies: Int, isAllowed: Boolean) {
+private[planner] final case class CopyCosts(copies: Int, heapBytes: Long, isAllowed: Boolean) {
 
   /** The copies then move fewer rows than the other side would, and one thread soon makes a table of them. */
   def pays(rows: Long, otherRows: Double): Boolean =
     isAllowed && (rows <= CopyCosts.FewRows || rows <= CopyCosts.MostRows && rows.toDouble * copies.max(2) <= otherRows)
 
-  def fits(bytes: Double): Boolean = bytes <= CopyCosts.MostBytes
+  def fits(bytes: Double): Boolean = bytes <= (heapBytes / CopyCosts.TablesInAHeap).min(CopyCosts.MostBytes)
 }
 
 private[planner] object CopyCosts {
@@ -260,5 +261,6 @@ private[planner] object CopyCosts {
   private val MostRows = 2000000
 
   /** Many queries may each have such a table at once. */
-  private val MostBytes = (Runtime.getRuntime.maxMemory / 100).min(128L << 20)
+  private val TablesInAHeap = 100
+  private val MostBytes = 128L << 20
 }

@@ -3,7 +3,7 @@ package hypercube.spark.planner
 import hypercube.core.vector.ValueKind
 import hypercube.spark.logical.FlattenedJoins
 import hypercube.spark.logical.scans.{OpenBlock, OpenedPlan, TableProbe}
-import hypercube.spark.runtime.HypercubeSettings
+import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import hypercube.spark.runtime.columnar.ValueKinds
 import hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
@@ -78,7 +78,7 @@ private[spark] object ProbeOrder {
    * Turn it on there once those fetches are part of the block's ledger (journal/decisions/vector-joins.md).
    */
   def isAllowedIn(session: SparkSession): Boolean =
-    session.sparkContext.isLocal && HypercubeSettings.mayProbe(session.sessionState.conf)
+    ClusterModel.planned(session).sharesDriversProcess && HypercubeSettings.mayProbe(session.sessionState.conf)
 
   /** Tables that repeat a row so often in all, as those with a history may, are still only looked up. */
   private val FewPartners = 16

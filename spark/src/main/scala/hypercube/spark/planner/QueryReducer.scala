@@ -35,7 +35,7 @@ import hypercube.spark.ledger.{QueryListener, ReductionProgress}
 import hypercube.spark.logical.{CubeJoin, SharedSubplan, UnsharedChoices}
 import hypercube.spark.logical.scans.{OpenBlock, OpenedPlan, PossibleErrors, ScanGraph, WantedGroups}
 import hypercube.spark.query.BatchLookahead
-import hypercube.spark.runtime.{DriverRuntime, HypercubeConf}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeConf}
 import hypercube.spark.runtime.codegen.SessionSettings
 import hypercube.spark.runtime.scope.{PlanningLimit, QueryScope}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -250,7 +250,7 @@ private[spark] final class QueryReducer(
 
   /** On one machine, where the rows that a fold saves would cross no network. */
   private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult): Boolean =
-    session.sparkContext.isLocal && {
+    ClusterModel.planned(session).sharesDriversProcess && {
       val byTable =
         planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
       val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
@@ -312,7 +312,7 @@ private[spark] final class QueryReducer(
 
   /** A grid and a pass each have a fixed cost on every executor, so among many a single cell may be so many times larger. */
   private lazy val gridCost: Int =
-    (runtime.scheduler.executors.size / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
+    (ClusterModel.planned(session).executors / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
 
   /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
   private lazy val singleCellBytes: Long =

@@ -28,7 +28,7 @@ private[planner] object ReducedPlan {
 
   private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement, joins: Option[JoinPlacement]) {
     private val execution = new CellAccount.Execution
-    private val mayBeLost = !survivors.runtime.context.isLocal
+    private val mayBeLost = survivors.runtime.cluster.canLoseExecutors
     var hasJoinedHops: Boolean = false
 
     /** @param ledger that of the single cell which the plan is an input of */

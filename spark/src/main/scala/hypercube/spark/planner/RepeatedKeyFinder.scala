@@ -9,6 +9,7 @@ import com.google.common.cache.{Cache, CacheBuilder}
 import hypercube.core.tile.{ColumnarRows, RadixSorter}
 import hypercube.spark.layout.InputScans
 import hypercube.spark.logical.TableSnapshot
+import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.codegen.{KeyWords, MayRepeat, RepeatedKeys}
 import hypercube.spark.runtime.scope.QueryScopes
 import org.apache.spark.HashPartitioner
@@ -44,18 +45,20 @@ private[spark] object RepeatedKeyFinder {
   def of(session: SparkSession, sources: Seq[Source]): Option[RepeatedKeys] = {
     val question = session.sparkContext.applicationId -> sources
     def answer = Option(known.getIfPresent(question))
-    answer.getOrElse {
-      val isPossible = session.sparkContext.isLocal && sources.map(_._1.rows).sum <= MostRows
-      if (!isPossible || MeasuredSizes.mustGuess() || !QueryScopes.of(session.sparkContext).isInQuery) None
-      else {
-        finding.lockInterruptibly()
-        try
-          answer
-            .orElse(MeasuredSizes.apart(session)(find(session, sources)).tapEach(known.put(question, _)).headOption)
-            .flatten
-        finally finding.unlock()
+    val isPossible = ClusterModel.planned(session).sharesDriversProcess && sources.map(_._1.rows).sum <= MostRows
+    if (!isPossible) None
+    else
+      answer.getOrElse {
+        if (MeasuredSizes.mustGuess() || !QueryScopes.of(session.sparkContext).isInQuery) None
+        else {
+          finding.lockInterruptibly()
+          try
+            answer
+              .orElse(MeasuredSizes.apart(session)(find(session, sources)).tapEach(known.put(question, _)).headOption)
+              .flatten
+          finally finding.unlock()
+        }
       }
-    }
   }
 
   /** A sample by hash has all the rows of its keys, so it tells cheaply whether the rest is worth sorting. */

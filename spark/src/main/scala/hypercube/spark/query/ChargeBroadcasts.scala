@@ -1,8 +1,8 @@
 package hypercube.spark.query
 
-import hypercube.spark.exec.{BroadcastExecution, BroadcastInputExec}
+import hypercube.spark.exec.BroadcastInputExec
 import hypercube.spark.ledger.RowLimit
-import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.InternalRow
@@ -52,7 +52,7 @@ private[query] final case class ChargedExec(child: SparkPlan, sent: ChargedExec.
       case ChargedExec.ToOneTask(most) =>
         limit.chargedByTasks(rows, if (rows.getNumPartitions > 1) 1 else 0, most.toLong)(_ => 1)
       case ChargedExec.ToAll =>
-        limit.chargedByTasks(rows, BroadcastExecution.copies(DriverRuntime.of(sparkContext)))(_ => 1)
+        limit.chargedByTasks(rows, ClusterModel.of(sparkContext).movesToAll)(_ => 1)
     }
   }
 

@@ -1,7 +1,6 @@
 package hypercube.spark.query
 
-import hypercube.spark.exec.BroadcastExecution
-import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.sql.Row
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
 
@@ -24,5 +23,5 @@ final class ExpectedQuery private[spark] (
    */
   def toRun: Dataset[Row] = optimised.filter(_ => copies == copiesThen).getOrElse(analysed)
 
-  private def copies: Int = BroadcastExecution.copies(DriverRuntime.of(session.sparkContext))
+  private def copies: Int = ClusterModel.planned(session).movesToAll
 }

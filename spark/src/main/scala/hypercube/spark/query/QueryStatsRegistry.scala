@@ -10,6 +10,7 @@ import hypercube.core.report.QueryEstimate
 import hypercube.spark.exec.{BroadcastInputExec, CountedLoopExec, CountedProductExec}
 import hypercube.spark.ledger.{QueryLedger, QueryListener, RowLimit}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -103,7 +104,7 @@ private[spark] final class CountOtherRows(session: SparkSession) extends Rule[Sp
   import CountOtherRows.{remoteBytes, rows}
 
   override def apply(plan: SparkPlan): SparkPlan = {
-    def executors = CountOtherRows.executors(session)
+    val cluster = ClusterModel.of(session.sparkContext)
     // What is shuffled so that a later sort can read it twice may lie below a join, and does not move for that join.
     def isJoined(stage: ShuffleQueryStageExec) =
       stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS && stage.shuffle.numPartitions > 1 && plan.exists(step =>
@@ -124,9 +125,10 @@ private[spark] final class CountOtherRows(session: SparkSession) extends Rule[Sp
         watch.exchanged(stage.plan.id, rows(stage), remoteBytes(stage, session))
       case stage: BroadcastQueryStageExec =>
         // The driver gathers the rows, and each executor fetches a copy.
-        val copies = if (session.sparkContext.isLocal) 0 else 1 + executors
+        val copies = if (cluster.sharesDriversProcess) 0 else cluster.movesToAll
         // A block counts the rows of its own broadcasts.
-        val moved = if (stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec])) 0 else executors * rows(stage)
+        val moved =
+          if (stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec])) 0 else cluster.executors * rows(stage)
         if (moved > 0) watch.statement.foreach(_.spend(stage.broadcast.id, moved))
         watch.exchanged(stage.broadcast.id, moved, copies * PlanInternals.sentBytes(stage))
       case _ =>
@@ -145,9 +147,6 @@ private[spark] object CountOtherRows {
 
   def remoteBytes(stage: ShuffleQueryStageExec, session: SparkSession): Long = {
     val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
-    written - written / executors(session)
+    written - written / ClusterModel.of(session.sparkContext).executors
   }
-
-  private def executors(session: SparkSession): Int =
-    new SparkSchedulerState(session.sparkContext).executors.size.max(1)
 }

@@ -14,6 +14,7 @@ import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
+  val cluster: ClusterModel = ClusterModel.of(context)
   val scheduler = new SparkSchedulerState(context)
 
   private[spark] val slowExecutors = new SlowExecutorTracker(scheduler)

@@ -1,6 +1,7 @@
 package hypercube.store.catalog;
 
 import hypercube.spark.fixes.ImplicitCast;
+import hypercube.spark.runtime.ClusterModel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,8 +107,11 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
-        LogicalRDD rows = stored.computeIfAbsent(
-                Meaning.of(plan), first -> ReplicatedCheckpoint.of(Dataset.ofRows(SparkSession.active(), plan)));
+        LogicalRDD rows = stored.computeIfAbsent(Meaning.of(plan), first -> {
+            SparkSession spark = SparkSession.active();
+            boolean twice = ClusterModel.of(spark.sparkContext()).canLoseExecutors();
+            return ReplicatedCheckpoint.of(Dataset.ofRows(spark, plan), twice);
+        });
         LogicalPlan standIn = StandIn.of(plan, rows.newInstance());
         standIn.setTagValue(STORED_FROM, plan);
         return standIn;

@@ -102,7 +102,7 @@ private[grid] final class InputPassRunner(
 
   /** Those copies, and the key filters that each executor has been sent. */
   def sentBytes: Long = opened.map(_.scan).collect { case stored: ReplicatedRdd[_] => stored.copiedBytes }.sum +
-    (if (runtime.context.isLocal) 0 else filterBytes * runtime.scheduler.executors.size)
+    (if (runtime.cluster.sharesDriversProcess) 0 else filterBytes * runtime.cluster.executors)
 
   def scanTask(pass: ScanPass[_ <: AnyRef]): ScanTaskDescriptor =
     ScanTaskDescriptor(round, block.query, sourceScans, keyFilters, pass, settings)
@@ -215,7 +215,8 @@ private[grid] final class InputPassRunner(
     if (Repeatability.isPlain(source.plan) && !runsUsersCode)
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
-      val stored = ReplicatedRdd.of(limit.chargedForStoring(scan), scope.onDiscard)(_.size)
+      val stored =
+        ReplicatedRdd.of(limit.chargedForStoring(scan), runtime.cluster.canLoseExecutors, scope.onDiscard)(_.size)
       for (query <- QueryStatsRegistry.current(session)) StageLineage.of(stored, scan, scope, query.listener)(_ => ())
       new OpenedSource(stored, InputCaching.BySpark)
     } else {

@@ -11,8 +11,8 @@ import hypercube.spark.runtime.{DriverRuntime, HypercubeConf}
 /** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
 private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
   def capacity: ClusterCapacity = {
-    val machines = math.max(1, runtime.scheduler.executors.size)
-    val cores = math.max(1, runtime.scheduler.slots / machines)
+    val machines = runtime.cluster.executors
+    val cores = math.max(1, runtime.cluster.cores / machines)
     val queries = crowd.max(1).min(Room.LargestCrowd)
     val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30)
     new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
@@ -79,7 +79,7 @@ private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
    */
   def spilled(plan: GridPlan, capacity: ClusterCapacity, tiles: Map[String, Long]): Map[String, Long] = {
     val cells = plan.grid.cells.size
-    val areKept = !runtime.context.isLocal || conf.isReadAsRdd
+    val areKept = runtime.cluster.canLoseExecutors || conf.isReadAsRdd
     val onDisk =
       if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
     val executors = runtime.executorMemory.keySet
@@ -115,7 +115,7 @@ private[grid] object Room {
       extends JoinStageScheduler.ClusterView {
     override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
     override def executors: java.util.Set[String] = runtime.scheduler.executors.asJava
-    override def outlivesAnExecutor: Boolean = !runtime.context.isLocal
+    override def outlivesAnExecutor: Boolean = runtime.cluster.canLoseExecutors
     override def isFull(executor: String): Boolean = runtime.scheduler.isFull(executor)
     override def hasSlotsToSpare: Boolean = lingers && runtime.scheduling.scheduler.unfinishedRounds == 1
     override def hasRunConcurrently: Boolean = concurrent()

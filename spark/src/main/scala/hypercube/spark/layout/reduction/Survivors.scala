@@ -68,7 +68,8 @@ private[spark] final class Survivors private[spark] (
   private[spark] def gathered(scan: NumberedScan, atom: Int, cell: Option[CellAccount]): SurvivorScan = {
     if (cell.isEmpty) gatheredRows += counts(atom).rows
     val shards = if (counts(atom).rows == 0) Nil else 0 until assignment.shards
-    val lookup = Option.when(cell.isEmpty && shards.nonEmpty && !runtime.context.isLocal)(openLookup(scan, atom))
+    val lookup =
+      Option.when(cell.isEmpty && shards.nonEmpty && runtime.cluster.canLoseExecutors)(openLookup(scan, atom))
     val reading = SurvivorReading.InOneTask(cell.orElse(lookup.map(_._1)))
     scanOf(scan, atom, rdd(atom, reading, Seq(ShardGroup(shards)), lookup.map(_._2)), SinglePartition)
   }

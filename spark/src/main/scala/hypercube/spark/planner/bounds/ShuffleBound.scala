@@ -28,7 +28,7 @@ import hypercube.spark.logical.{
 }
 import hypercube.spark.logical.scans.OpenedPlan
 import hypercube.spark.planner.{QueryReducer, RowSpread}
-import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
 import org.apache.spark.SparkException
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
@@ -99,7 +99,7 @@ private[spark] final class ShuffleBound(
     ofQuery(optimised, Place(isAfterJoins = true), scope).getOrElse(Zero)
 
   /** On a cluster a third of a bound is in reserve, so that after a loss Spark may fetch every row a second time. */
-  private def reserve: RowEstimate = RowEstimate(if (runtime.context.isLocal) 1 else 2 / 1.5, 1)
+  private def reserve: RowEstimate = RowEstimate(if (runtime.cluster.canLoseExecutors) 2 / 1.5 else 1, 1)
 
   /** Counting reads and plans what the query may never reach, so no failure of it is the query's, unless that has been stopped. */
   private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[RowEstimate] =
@@ -161,7 +161,7 @@ private[spark] final class ShuffleBound(
       case call: AggregateExpression => call.dataType == DoubleType
       case _ => false
     }))
-    if (!runtime.context.isLocal && (!Repeatability.isRepeatable(plan) || aggregatesDoubles)) 2 else 1
+    if (runtime.cluster.canLoseExecutors && (!Repeatability.isRepeatable(plan) || aggregatesDoubles)) 2 else 1
   }
 
   /** Spark shuffles nothing to group or to sort rows that lie in one task. */
@@ -209,7 +209,7 @@ private[spark] final class ShuffleBound(
   /** Survivors that are read where they lie move only for a heavy key, or to a task that runs elsewhere. */
   private def ofReading(scan: SurvivorScan): RowEstimate = {
     if (scan.isOneTask) exactly(scan.count.toDouble)
-    else if (runtime.context.isLocal) Zero
+    else if (runtime.cluster.sharesDriversProcess) Zero
     else exactly(scan.count.toDouble).unlikely
   }
 
@@ -453,7 +453,7 @@ private[spark] object ShuffleBound {
       session,
       new InputCounts(session),
       countsFilters = false,
-      countsStrings = session.sparkContext.isLocal)
+      countsStrings = ClusterModel.planned(session).sharesDriversProcess)
     plan =>
       try bound.rows(plan)
       catch { case NonFatal(failure) if !isCancellation(failure) => OutputBound.Unbounded }

@@ -1,6 +1,7 @@
 package hypercube.spark.planner.rules
 
 import hypercube.spark.logical.Repeatability
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Complete, Final}
 import org.apache.spark.sql.catalyst.plans.physical.{RangePartitioning, SinglePartition}
@@ -33,7 +34,7 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
     case checked: ChecksummedShuffleExec => checked
     case words: WordExchangeExec if words.isChecked => words
     case exchange: ShuffleExchangeExec if mayMixAttempts(exchange) && appliesTo(exchange) =>
-      ChecksummedShuffleExec.of(exchange)
+      ChecksummedShuffleExec.of(exchange, ClusterModel.of(exchange.session.sparkContext).canLoseExecutors)
   }
 
   /** The two exceptions are how most queries end: a LIMIT, and groups in the order of their keys. */

@@ -15,7 +15,7 @@ import hypercube.spark.logical.{
   TableSnapshot
 }
 import hypercube.spark.planner.{BroadcastPlanner, CheaperInSpark, MeasuredSizes}
-import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
+import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -148,7 +148,7 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
   }
 
   private def broadcasts: Option[BroadcastPlanner] = SparkSession.getActiveSession.flatMap { session =>
-    BroadcastExecution.planner(DriverRuntime.of(session.sparkContext), HypercubeSettings.tuning(conf), conf)
+    BroadcastExecution.planner(ClusterModel.planned(session), HypercubeSettings.tuning(conf), conf)
   }
 }
 

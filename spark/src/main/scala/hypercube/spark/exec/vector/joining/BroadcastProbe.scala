@@ -10,7 +10,7 @@ import hypercube.core.vector.exchange.BatchCodec
 import hypercube.core.vector.join.JoinTable
 import hypercube.core.vector.stream.ScanOperator
 import hypercube.core.vector.{Operator, OperatorContext, RowBatch}
-import hypercube.spark.runtime.HypercubeSettings
+import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import hypercube.spark.runtime.columnar.{Batches, ValueKinds}
 import hypercube.spark.runtime.scope.{QueryScopes, ScratchLease}
 import org.apache.spark.broadcast.Broadcast
@@ -52,10 +52,10 @@ private final class BroadcastProbe(
    * a task that waits. The table's limit does not depend on what Spark would grant one task. That falls as more tasks
    * run, and a refusal would have every one of them spill all the rows.
    */
-  private def makeTableAhead(spark: SparkContext, mostBytes: Option[Long]): Unit =
+  private def makeTableAhead(spark: SparkContext, mostBytes: Long): Unit =
     spark.parallelize(Seq(0), 1).foreach { partition =>
       val task = TaskResources.of(TaskContext.get(), None)
-      val memory = BroadcastProbe.Unreserved.capped(mostBytes.getOrElse(BroadcastProbe.MostTableBytes))
+      val memory = BroadcastProbe.Unreserved.capped(mostBytes)
       sharedTable(partition, new OperatorContext(memory, task.scratchFiles, task.checkCancelled))
     }
 
@@ -68,7 +68,7 @@ private object BroadcastProbe {
   private val BlocksWorthAJob = 100
 
   /** The planner copies rows that it expects to take a hundredth of the heap at most. Indexes of alternatives take more. */
-  private val MostTableBytes = Runtime.getRuntime.maxMemory / 25
+  private val TablesInAHeap = 25
 
   private object Unreserved extends MemoryBudget {
     override def tryReserve(bytes: Long): Boolean = true
@@ -88,8 +88,9 @@ private object BroadcastProbe {
     val probe =
       new BroadcastProbe(join, () => new BatchCodec(kinds).decode(blocks.value.iterator.asJava), sharedTable(build))
     val spark = build.session.sparkContext
-    if (spark.isLocal && blocks.value.length >= BlocksWorthAJob)
-      probe.makeTableAhead(spark, HypercubeSettings.vectorMemory(build.conf))
+    val cluster = ClusterModel.of(spark)
+    def mostBytes = HypercubeSettings.vectorMemory(build.conf).getOrElse(cluster.executorHeapBytes / TablesInAHeap)
+    if (cluster.sharesDriversProcess && blocks.value.length >= BlocksWorthAJob) probe.makeTableAhead(spark, mostBytes)
     probe
   }
 
@@ -97,7 +98,7 @@ private object BroadcastProbe {
   private def sharedTable(build: SparkPlan): Broadcast[SharedTable] = {
     val (context, own, lease) = (build.session.sparkContext, new SharedTable, new ScratchLease)
     val shared = context.broadcast(own)
-    lease.onRelease(if (context.isLocal) own.drop() else shared.unpersist())
+    lease.onRelease(if (ClusterModel.of(context).sharesDriversProcess) own.drop() else shared.unpersist())
     QueryScopes.of(context).inQuery(_.root.hold(lease))
     shared
   }

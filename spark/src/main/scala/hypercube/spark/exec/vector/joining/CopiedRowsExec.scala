@@ -1,8 +1,7 @@
 package hypercube.spark.exec.vector.joining
 
-import hypercube.spark.exec.BroadcastExecution
 import hypercube.spark.ledger.QueryListener
-import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
@@ -22,15 +21,15 @@ final case class CopiedRowsExec(child: SparkPlan)(@transient private val query: 
 
   /** Runs a job, once the query has told its estimate. */
   @transient private[joining] lazy val blocks: Broadcast[Array[Array[Byte]]] = {
-    val (listener, runtime) = (query(), DriverRuntime.of(sparkContext))
+    val (listener, cluster) = (query(), ClusterModel.of(sparkContext))
     listener.awaitEstimate(session)
-    val (types, copies) = (output.map(_.dataType), BroadcastExecution.copies(runtime))
+    val (types, copies) = (output.map(_.dataType), cluster.movesToAll)
     val batches = listener.limit.chargedByTasks(BatchRows.batchesOf(execute(), types), copies)(_.size)
     val packed = PackedBatches.collect(batches, types)
     listener.copied(
       id,
-      packed.count * runtime.scheduler.executors.size.max(1),
-      if (sparkContext.isLocal) 0 else packed.bytes * copies)
+      packed.count * cluster.executors,
+      if (cluster.sharesDriversProcess) 0 else packed.bytes * copies)
     sparkContext.broadcast(packed.blocks.toArray)
   }
 

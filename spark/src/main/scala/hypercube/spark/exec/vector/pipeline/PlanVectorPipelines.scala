@@ -4,7 +4,7 @@ import hypercube.spark.exec.BlockExec
 import hypercube.spark.exec.vector.grouping.GroupingTranslator
 import hypercube.spark.exec.vector.joining.PlacedJoinExec
 import hypercube.spark.layout.ShardPartitioning
-import hypercube.spark.runtime.HypercubeSettings
+import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import hypercube.spark.runtime.columnar.BatchSourceExec
 import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
@@ -69,7 +69,10 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
     val rows = mark(exchange.child, pays)
     if (pays || isPossible && rows.givesBatches) Marked(WordExchangeExec.of(exchange, rows.under(None)), None)
     else {
-      val shuffle = if (isToShards) ChecksummedShuffleExec.of(exchange) else exchange
+      val shuffle =
+        if (isToShards)
+          ChecksummedShuffleExec.of(exchange, ClusterModel.of(exchange.session.sparkContext).canLoseExecutors)
+        else exchange
       shuffle.copyTagsFrom(exchange)
       Marked(shuffle.withNewChildren(Seq(rows.under(None))), Some("Spark shuffles these rows"))
     }

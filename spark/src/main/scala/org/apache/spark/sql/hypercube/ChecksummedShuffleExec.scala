@@ -12,16 +12,19 @@ import org.apache.spark.sql.internal.SQLConf
  * Spark's shuffle with its order-independent checksums of map outputs, which a setting would turn on for every shuffle
  * of a session. Its input is stored, so that they differ only if several executors are lost. It is a subclass so that
  * all rules that know Spark's shuffle know this one.
+ *
+ * @param storesInput false where no executor can be lost
  */
 final class ChecksummedShuffleExec(
     partitioning: Partitioning,
     rows: SparkPlan,
     cause: ShuffleOrigin,
-    partitionBytes: Option[Long])
+    partitionBytes: Option[Long],
+    val storesInput: Boolean)
     extends ShuffleExchangeExec(partitioning, rows, cause, partitionBytes) {
 
   @transient override lazy val shuffleDependency: ShuffleDependency[Int, InternalRow, InternalRow] = {
-    val input = if (sparkContext.isLocal) inputRDD else new StoredMapInputRdd(inputRDD, child.output.size)
+    val input = if (storesInput) new StoredMapInputRdd(inputRDD, child.output.size) else inputRDD
     val serializer = new UnsafeRowSerializer(child.output.size, longMetric("dataSize"))
     val checking = conf.copy(SQLConf.SHUFFLE_CHECKSUM_MISMATCH_FULL_RETRY_ENABLED -> true)
     val places = outputPartitioning match {
@@ -40,7 +43,9 @@ final class ChecksummedShuffleExec(
   override def hashCode: Int = super.hashCode
 
   override protected def withNewChildInternal(other: SparkPlan): ShuffleExchangeExec =
-    ChecksummedShuffleExec.of(copy(child = other))
+    ChecksummedShuffleExec.of(copy(child = other), storesInput)
+
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(Boolean.box(storesInput))
 }
 
 object ChecksummedShuffleExec {
@@ -49,6 +54,11 @@ object ChecksummedShuffleExec {
   def copiesItsInput(shuffle: SparkPlan): Boolean = shuffle.isInstanceOf[ChecksummedShuffleExec] &&
     new SparkSchedulerState(shuffle.session.sparkContext).executors.size > 1
 
-  def of(plain: ShuffleExchangeExec): ChecksummedShuffleExec =
-    new ChecksummedShuffleExec(plain.outputPartitioning, plain.child, plain.shuffleOrigin, plain.advisoryPartitionSize)
+  def of(plain: ShuffleExchangeExec, storesInput: Boolean): ChecksummedShuffleExec =
+    new ChecksummedShuffleExec(
+      plain.outputPartitioning,
+      plain.child,
+      plain.shuffleOrigin,
+      plain.advisoryPartitionSize,
+      storesInput)
 }

@@ -7,8 +7,9 @@ import org.apache.spark.sql.execution.{LogicalRDD, SQLExecution}
 object ReplicatedCheckpoint {
 
   /** Computes the rows now. They stay for as long as anybody has the result. */
-  def of(rows: Dataset[_]): LogicalRDD = SQLExecution.withNewExecutionId(rows.queryExecution, Some("checkpoint")) {
-    val stored = ReplicatedRdd.of(rows.queryExecution.executedPlan.execute().map(_.copy()), _ => ())(_ => 1)
-    LogicalRDD.fromDataset(stored, rows, isStreaming = false)
-  }
+  def of(rows: Dataset[_], twice: Boolean): LogicalRDD =
+    SQLExecution.withNewExecutionId(rows.queryExecution, Some("checkpoint")) {
+      val stored = ReplicatedRdd.of(rows.queryExecution.executedPlan.execute().map(_.copy()), twice, _ => ())(_ => 1)
+      LogicalRDD.fromDataset(stored, rows, isStreaming = false)
+    }
 }

@@ -22,8 +22,9 @@ import org.apache.spark.util.RpcUtils
  * either. Here each attempt stores under a name of its own, and only the one that Spark accepts is ever read.
  *
  * @param source where the rows can be read again after all, by any task, if both copies are lost
+ * @param twice false where no executor can be lost, so that one copy is enough
  */
-final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Option[RDD[T]])
+final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Option[RDD[T]], twice: Boolean)
     extends RDD[T](owner, Nil) {
   @transient @volatile private var stored: Array[ReplicatedRdd.Stored] = _
   @transient private var took: FiniteDuration = _
@@ -40,8 +41,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   /** What those rows take where they are stored. */
   def copiedBytes: Long = stored.filter(_.isCopied).map(_.bytes).sum
 
-  /** Whether there was no second executor for some partition. In local mode there is no executor to lose. */
-  def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
+  /** Whether there was no second executor for some partition. */
+  def lacksACopy: Boolean = twice && !stored.forall(_.isCopied)
 
   /** Whether every copy of some partition is gone. */
   def isLost: Boolean = source.isEmpty && lostPartitions.nonEmpty
@@ -58,14 +59,14 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
 
   /** What the tasks of these partitions fetched from Spark's shuffles, and their second copies. */
   def rowsMovedToStore(partitions: Seq[Int]): Long =
-    partitions.map(stored).map(own => own.fetchedRows + (if (context.isLocal) 0 else own.rows)).sum
+    partitions.map(stored).map(own => own.fetchedRows + (if (twice) own.rows else 0)).sum
 
   /** Must be called before any task reads the rows. */
   def whenLost(ask: ReplicatedRdd.Replacements): Unit = replacements = Some(ask)
 
   /** Computes the partitions anew. It throws, and replaces none, unless each has the same rows as before, in any order. */
   def storeAgain(chunks: RDD[ColumnarRows], partitions: Seq[Int]): Unit = {
-    val again = ReplicatedRdd.storeAll(id, chunks, partitions)(_.size).map(own => own.index -> own).toMap
+    val again = ReplicatedRdd.storeAll(id, twice, chunks, partitions)(_.size).map(own => own.index -> own).toMap
     if (again.exists { case (index, own) => own.rows != stored(index).rows || own.digest != stored(index).digest }) {
       throw new IllegalStateException("A partition gave other rows than at first")
     }
@@ -142,32 +143,29 @@ object ReplicatedRdd extends Logging {
    *
    * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
    */
-  def of[T: ClassTag](batches: RDD[T], own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] =
-    backedBy(None, batches, own)(rowsIn)
+  def of[T: ClassTag](batches: RDD[T], twice: Boolean, own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] =
+    backedBy(None, batches, twice, own)(rowsIn)
 
   /** The same, where the source may give the same partitions again with no shuffle, or fail. */
-  def backedBy[T: ClassTag](source: Option[RDD[T]], batches: RDD[T], own: Runnable => Unit)(
+  def backedBy[T: ClassTag](source: Option[RDD[T]], batches: RDD[T], twice: Boolean, own: Runnable => Unit)(
       rowsIn: T => Int): ReplicatedRdd[T] = {
     val context = batches.context
-    val replicated = new ReplicatedRdd[T](context, source)
+    val replicated = new ReplicatedRdd[T](context, source, twice)
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
     val start = Deadline.now
-    replicated.stored = storeAll(id, batches, batches.partitions.indices)(rowsIn)
+    replicated.stored = storeAll(id, twice, batches, batches.partitions.indices)(rowsIn)
       .map(done => done.copy(ofSource = source.map(_.partitions(done.index))))
     replicated.took = Deadline.now - start
     if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
   }
 
-  private def storeAll[T: ClassTag](rdd: Int, batches: RDD[T], partitions: Seq[Int])(
+  private def storeAll[T: ClassTag](rdd: Int, twice: Boolean, batches: RDD[T], partitions: Seq[Int])(
       rowsIn: T => Int): Array[Stored] = {
     val context = batches.context
-    context.runJob(
-      batches,
-      store(rdd, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _,
-      partitions)
+    context.runJob(batches, store(rdd, twice, new SparkSchedulerState(context).executors, rowsIn) _, partitions)
   }
 
   private def store[T: ClassTag](rdd: Int, twice: Boolean, executors: Set[String], rowsIn: T => Int)(

@@ -1,5 +1,6 @@
 package org.apache.spark.sql.hypercube
 
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.util.CompletionIterator
 import scala.jdk.CollectionConverters._
 
@@ -62,7 +63,7 @@ final class WordExchangeExec(
     val partitionOf = CompiledExpression(WordExchangeExec.partitionOf(outputPartitioning), output)
     val (partitions, mostBytes) = (outputPartitioning.numPartitions, HypercubeSettings.vectorMemory(conf))
     val (written, dataSize) = (metrics(SQLShuffleWriteMetricsReporter.SHUFFLE_RECORDS_WRITTEN), metrics("dataSize"))
-    val isLocal = sparkContext.isLocal
+    val staysInProcess = ClusterModel.of(sparkContext).sharesDriversProcess
     val rowBytes = UnsafeRow.calculateBitSetWidthInBytes(types.size) + types.size.toLong * java.lang.Long.BYTES
     BatchRows.batchesOf(inputRDD, types).mapPartitionsWithIndex { (index, batches) =>
       val task = TaskContext.get()
@@ -83,7 +84,8 @@ final class WordExchangeExec(
       }
       CompletionIterator[Product2[Int, InternalRow], Iterator[Product2[Int, InternalRow]]](
         records,
-        if (isLocal && packedBytes <= WordExchangeExec.MostUncompressedBytes) CheckedLz4Codec.stopCompressingFor(task))
+        if (staysInProcess && packedBytes <= WordExchangeExec.MostUncompressedBytes)
+          CheckedLz4Codec.stopCompressingFor(task))
     }
   }
 
@@ -128,8 +130,9 @@ object WordExchangeExec {
 
   /** On a cluster a checksummed shuffle also stores its input, as rows. */
   def canReplace(plain: ShuffleExchangeExec): Boolean =
-    (plain.getClass == classOf[ShuffleExchangeExec] || plain
-      .isInstanceOf[ChecksummedShuffleExec] && plain.session.sparkContext.isLocal) &&
+    (plain.getClass == classOf[ShuffleExchangeExec] || PartialFunction.cond(plain) {
+      case checksummed: ChecksummedShuffleExec => !checksummed.storesInput
+    }) &&
       !plain.conf.shuffleOrderIndependentChecksumEnabled && !plain.conf.shuffleChecksumMismatchFullRetryEnabled &&
       partitionOf.lift(plain.outputPartitioning).exists(_.deterministic)
 
