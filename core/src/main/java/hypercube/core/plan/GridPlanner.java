@@ -53,9 +53,10 @@ public final class GridPlanner {
         this.statistics = new RelationStatistics(query, profiles);
         this.features = features;
         this.capacity = capacity;
-        this.isLong =
-                SHIP_NANOS * profiles.stream().mapToDouble(AtomStatistics::rows).sum()
-                        > LONG_ROUND_NANOS * capacity.machines() * capacity.cores();
+        this.isLong = SHIP_NANOS
+                        * capacity.load()
+                        * profiles.stream().mapToDouble(AtomStatistics::rows).sum()
+                > LONG_ROUND_NANOS * capacity.machines() * capacity.cores();
         this.schemes =
                 new GridSchemeEnumerator(statistics, features.bands() ? BandSelector.among(statistics) : List.of());
         var selectivity = new SelectivityEstimator(statistics);
@@ -210,10 +211,10 @@ public final class GridPlanner {
                 : spillCosts
                         .cheapest(shares, orderOptimizer.atoms(), forRecovery(shares))
                         .nanos();
-        return (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
+        double ofRows = (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
                 + indexing
-                + orderOptimizer.loopNanos(shares)
-                + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
+                + orderOptimizer.loopNanos(shares);
+        return capacity.load() * ofRows + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
     }
 
     /**

@@ -140,7 +140,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     val wanted = LayoutDesigner.copies(session, joins)
     def serves(layout: ClusterLayout, all: Seq[TableCopies]) = layout.isWorthAwaiting &&
       all.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
-      conf.shards.forall(_ == layout.definition.spec.shards)
+      conf.shards.forall(_ == layout.definition.spec.shards) && conf.magnify == layout.definition.magnify
     val known = layouts.find(serves(_, wanted)).orElse {
       layouts.find { layout =>
         takesAppends && layout.ready.isDefined && serves(layout, wanted.map(layout.appends.inLaidOutTerms))

@@ -6,8 +6,10 @@ import hypercube.core.layout.{LayoutSpec, TableSample}
 import hypercube.core.report.LayoutEstimate
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader, TileBlockWriter}
 import hypercube.spark.logical.{TableKey, TableRead, TableSnapshot}
+import hypercube.spark.runtime.{ClusterModel, Magnification}
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.classic.SparkSession
 
 /**
  * What a batch wants of one table in a layout.
@@ -69,6 +71,7 @@ private[layout] final case class LaidOutTable(
  * @param wanted what it was designed for, which is more than it has if that did not fit
  * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
+ * @param magnify what its shards were sized for
  */
 private[spark] final case class LayoutDefinition(
     spec: LayoutSpec,
@@ -76,8 +79,13 @@ private[spark] final case class LayoutDefinition(
     wanted: Seq[TableCopies],
     heapBytes: Long,
     workingBytes: Long,
-    settings: SessionSettings) {
+    settings: SessionSettings,
+    magnify: Magnification) {
   def rows: Long = tables.map(_.rows).sum
+
+  /** The cluster that the session's queries over these tables are planned for. */
+  def plannedCluster(session: SparkSession): ClusterModel =
+    ClusterModel.planned(session).holding(tables.map(_.rows).max)
 
   /** The rows that are moved to build it. */
   def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.layout.LayoutSpec
 import hypercube.spark.logical.{RowOrigins, TableKey, TableRead, TableSnapshot}
 import hypercube.spark.logical.scans.{Hop, ScanGraph, TableHop}
-import hypercube.spark.runtime.HypercubeConf
+import hypercube.spark.runtime.{ClusterModel, HypercubeConf}
 import hypercube.spark.runtime.codegen.{SessionSettings, WordTypes}
 import org.apache.spark.sql.catalyst.expressions.BoundReference
 import org.apache.spark.sql.classic.SparkSession
@@ -98,11 +98,19 @@ private[spark] object LayoutDesigner {
       Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(all => all.map(_.bytes).sum <= spare(all)).get
     Either.cond(
       tables.nonEmpty, {
-        val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
+        val planned = ClusterModel.planned(session).holding(tables.map(_.rows).max)
+        val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster, planned.executorLoad)).max)
         val specs = java.util.List.copyOf(tables.map(_.copies.spec).asJava)
-        val spec = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, conf))
+        val spec = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf))
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
-        LayoutDefinition(spec, tables, wanted, heapBytes, cluster.workingBytes, SessionSettings.of(session))
+        LayoutDefinition(
+          spec,
+          tables,
+          wanted,
+          heapBytes,
+          cluster.workingBytes,
+          SessionSettings.of(session),
+          conf.magnify)
       },
       f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
     )
@@ -226,8 +234,8 @@ private[spark] object LayoutDesigner {
     items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
 
   /** Every executor gets as many, unless the table is so small that some had better get none. */
-  private def shardsFor(table: LaidOutTable, cluster: ClusterSize): Int = {
-    def holding(rows: Long) = (table.rows + rows - 1) / rows
+  private def shardsFor(table: LaidOutTable, cluster: ClusterSize, executorLoad: Double): Int = {
+    def holding(rows: Long) = ((table.rows * executorLoad).toLong + rows - 1) / rows
     val wanted = holding(SmallestShardRows).min(cluster.cores).max(holding(shardRows(table, cluster))).max(1).toInt
     if (wanted <= cluster.executors) wanted
     else (wanted + cluster.executors - 1) / cluster.executors * cluster.executors
@@ -237,13 +245,17 @@ private[spark] object LayoutDesigner {
     (cluster.shardBytes / table.census.rowBytes).toLong.min(LargestShardRows).max(1)
 
   /** Those that would unbalance the executors, or make a shard too large to build. */
-  private def heavyKeys(tables: Seq[LaidOutTable], cluster: ClusterSize, conf: HypercubeConf): Array[Long] = {
-    val largest = tables.map(_.rows).max
+  private def heavyKeys(
+      tables: Seq[LaidOutTable],
+      cluster: ClusterSize,
+      planned: ClusterModel,
+      conf: HypercubeConf): Array[Long] = {
+    val executorRows = (tables.map(_.rows).max * planned.executorLoad).toLong / cluster.executors
     val weighed = for {
       table <- tables
       ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size
       rows = bytes / table.census.rowBytes
-      limit = (largest / 4 / cluster.executors).min(4 * shardRows(table, cluster)).max(SmallestShardRows)
+      limit = conf.magnify.rowLimit((executorRows / 4).min(4 * shardRows(table, cluster)).max(SmallestShardRows))
       if bytes > cluster.shardBytes || rows > (if (conf.features.eager) (table.rows / 8).max(2) else limit)
     } yield key -> bytes
     weighed

@@ -60,11 +60,11 @@ private[spark] final class BroadcastPlanner(
 
   private def choose(joins: FlattenedJoins): Option[Choice] = for {
     (streamed, streamedRows) <- joins.inputs.flatMap(input => likelyRows(input).map(input -> _)).maxByOption(_._2)
-    if streamedRows >= leastRows
+    if streamedRows >= cluster.magnify.rowLimit(leastRows)
     others = joins.inputs.filter(_ ne streamed)
     copied = others.flatMap(input => mostRows(input).map(Copied(input, _))) if copied.size == others.size
-    if copied.forall(_.rows <= MostRows) && copied.map(_.rows).sum * LeastRatio.max(
-      2L * cluster.movesToAll) <= streamedRows
+    if copied.forall(_.rows <= cluster.magnify.rowLimit(MostRows))
+    if copied.map(_.rows).sum * LeastRatio.max(2L * cluster.holding(streamedRows).movesToAll) <= streamedRows
     steps <- order(Seq(streamed), copied, joins.conditions) if !mayFailEarly(steps, joins) && areSmall(others)
   } yield Choice(streamed, streamedRows, steps)
 
@@ -86,7 +86,8 @@ private[spark] final class BroadcastPlanner(
         .filter(_.rows <= MostRows)
         .fold(Double.PositiveInfinity)(size => size.rows.toDouble * fixed.map(_.dataType.defaultSize).sum + size.bytes)
     }
-    bytes.forall(_ <= MostBytes) && bytes.sum <= cluster.driverHeapBytes / HeapParts
+    bytes.forall(_ <= cluster.magnify.byteLimit(MostBytes)) &&
+    bytes.sum <= cluster.magnify.byteLimit(cluster.driverHeapBytes / HeapParts)
   }
 
   /** A ceiling on the rows, and on the bytes of these columns, which have no fixed width. None if there is no telling. */
@@ -148,7 +149,8 @@ private[spark] final class BroadcastPlanner(
     val links = tested.filter(test => test.references.exists(next.has) && !test.references.forall(next.has))
     val (keys, others) = links.partition(isKey(_, next))
     val hangsFromOne = joined.exists(one => keys.forall(_.references.subsetOf(one.outputSet ++ next.plan.outputSet)))
-    Option.when(keys.nonEmpty && hangsFromOne && (next.rows <= MostRangedRows || !others.exists(isRange))) {
+    def canBeRanged = next.rows <= cluster.magnify.rowLimit(MostRangedRows)
+    Option.when(keys.nonEmpty && hangsFromOne && (canBeRanged || !others.exists(isRange))) {
       Step(next.plan, keys, tested)
     }
   }

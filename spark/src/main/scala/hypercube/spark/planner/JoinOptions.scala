@@ -2,7 +2,7 @@ package hypercube.spark.planner
 
 import hypercube.spark.layout.{ClusterLayout, KeyStatistics, LaidOutDegrees, LayoutDefinition}
 import hypercube.spark.logical.scans.{CopyChoice, NumberedScan, OpenBlock, OpenedPlan, PossibleErrors, TableProbe}
-import hypercube.spark.runtime.{ClusterModel, HypercubeConf, HypercubeSettings}
+import hypercube.spark.runtime.{HypercubeConf, HypercubeSettings}
 import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -11,17 +11,18 @@ import org.apache.spark.sql.classic.SparkSession
 /** The ways of joining that a query's settings, its cluster and its layout allow. */
 private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeConf, layout: ClusterLayout) {
   private val sql = session.sessionState.conf
-  private val cluster = ClusterModel.planned(session)
-  private val copies = cluster.movesToAll
-  private val costs = CopyCosts(copies, cluster.driverHeapBytes, sql.autoBroadcastJoinThreshold >= 0)
+  private val cluster = layout.definition.plannedCluster(session)
+  private val costs = new CopyCosts(cluster, sql.autoBroadcastJoinThreshold >= 0)
 
   private val mayProbe = HypercubeSettings.mayProbe(sql)
 
+  private val mostCountedRows = conf.magnify.rowLimit(JoinOptions.MostCountedRows)
   private val counted = mutable.Map.empty[TableProbe, Int]
 
   /** So many rows are cheaper to read where they lie than to gather. */
   private val stayingRows =
-    conf.stayRows.foldLeft(JoinOptions.RowsWorthATask * (JoinOptions.TasksInAStage + copies))(_ min _)
+    conf.magnify.rowLimit(
+      conf.stayRows.foldLeft(JoinOptions.RowsWorthATask * (JoinOptions.TasksInAStage + cluster.movesToAll))(_ min _))
 
   /** By scan, the copy to read. It is chosen before the reduction, by the sizes of the tables. */
   def copiesFor(opened: LogicalPlan, tables: LayoutDefinition): Map[Int, CopyChoice.Choice] =
@@ -49,7 +50,14 @@ private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeC
 
   def placement(errors: PossibleErrors, spread: RowSpread): Option[JoinPlacement] =
     Option.when(mayProbe)(
-      new JoinPlacement(costs, orderOf, errors, stayingRows, layout.definition.spec.heavyKeys.nonEmpty, spread))
+      new JoinPlacement(
+        costs,
+        orderOf,
+        errors,
+        stayingRows,
+        layout.definition.spec.heavyKeys.nonEmpty,
+        spread,
+        conf.magnify))
 
   private def orderOf(block: OpenBlock): Option[ProbeOrder] =
     Option.when(ProbeOrder.isAllowedIn(session))(new ProbeOrder(block, mostPartnersIn(block)))
@@ -58,7 +66,7 @@ private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeC
   private def mostPartnersIn(block: OpenBlock)(probe: TableProbe): Double =
     OpenedPlan.scansOf(block).flatMap(_.computed).find(_.id == probe.table.id).fold(mostPartners(probe)) { stage =>
       val byPlan = probe.into(stage.optimised).fold(Double.PositiveInfinity)(_.map(mostPartners).product)
-      stage.rowsIfStored.filter(byPlan > 1 && _.rows <= JoinOptions.MostCountedRows).fold(byPlan) { rows =>
+      stage.rowsIfStored.filter(byPlan > 1 && _.rows <= mostCountedRows).fold(byPlan) { rows =>
         counted.getOrElseUpdate(probe, KeyStatistics.mostPartnersAmong(rows, probe.key)).toDouble
       }
     }
@@ -66,7 +74,7 @@ private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeC
   /** A copy's index tells at once. Otherwise a job counts them, once for all the queries. */
   private def mostPartners(probe: TableProbe): Double = {
     val hasCopy = layout.definition.keysOf(probe.table).contains(probe.key)
-    val mayCount = !probe.table.isComputed && probe.table.rows <= JoinOptions.MostCountedRows
+    val mayCount = !probe.table.isComputed && probe.table.rows <= mostCountedRows
     if (mayCount && (!hasCopy || probe.period.isDefined)) layout.mostPartners(session, probe).toDouble
     else LaidOutDegrees.of(session, probe.table).fold(Double.PositiveInfinity)(_.of(probe.key).largest)
   }

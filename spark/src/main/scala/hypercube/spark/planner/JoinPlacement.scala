@@ -3,6 +3,7 @@ package hypercube.spark.planner
 import hypercube.spark.layout.reduction.SurvivorScan
 import hypercube.spark.logical.{DeferredColumns, JoinMethod, Repeatability}
 import hypercube.spark.logical.scans.{HopLookups, ImpliedKeys, KeyChoice, OpenBlock, PossibleErrors}
+import hypercube.spark.runtime.{ClusterModel, Magnification}
 import org.apache.spark.sql.catalyst.expressions.{And, AttributeSet, Expression}
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, ExtractSingleColumnNullAwareAntiJoin}
@@ -25,7 +26,8 @@ private[planner] final class JoinPlacement(
     errors: PossibleErrors,
     leastHostRows: Long,
     hasHeavyKeys: Boolean,
-    spread: RowSpread) {
+    spread: RowSpread,
+    magnify: Magnification) {
   import JoinPlacement._
 
   /** The plan of a join that is in no block and has only a choice of keys, if both sides are too large for [[placed]]. */
@@ -170,7 +172,7 @@ private[planner] final class JoinPlacement(
 
   /** A heavy key's rows are joined by one task, where a grid would share them out. */
   private def isBalanced(one: LogicalPlan, other: LogicalPlan): Boolean =
-    !hasHeavyKeys || spread.likelyRows(one) + spread.likelyRows(other) <= MostRowsBesideHeavyKeys
+    !hasHeavyKeys || spread.likelyRows(one) + spread.likelyRows(other) <= magnify.rowLimit(MostRowsBesideHeavyKeys)
 
   private def isWorthCopying(guest: LogicalPlan, host: LogicalPlan, hostCopies: Int = 1): Boolean =
     spread.size(guest).exists { case (rows, bytes) =>
@@ -182,7 +184,7 @@ private[planner] final class JoinPlacement(
     case _: Project | _: Filter => isSmallFrontier(rows.children.head)
     case _ =>
       val limit = rows.conf.getConf(SQLConf.CTE_RECURSION_ROW_LIMIT)
-      rows.isInstanceOf[UnionLoopRef] && limit >= 0 && costs.pays(limit.toLong, Double.PositiveInfinity)
+      rows.isInstanceOf[UnionLoopRef] && limit >= 0 && costs.allowsAtMost(limit.toLong)
   }
 
   private def smallerOf(left: LogicalPlan, right: LogicalPlan): BuildSide =
@@ -229,7 +231,7 @@ private[planner] object JoinPlacement {
   private val CopiesOfAGrid = 4
 
   /** Even if one key had them all, its task would take only seconds. */
-  private val MostRowsBesideHeavyKeys = 5e7
+  private val MostRowsBesideHeavyKeys = 50000000L
 
   /** @param movedBy the keys by which the host's rows have been sent, if they have */
   private final case class Probed(plan: LogicalPlan, movedBy: Option[Seq[Expression]]) {
@@ -243,22 +245,28 @@ private[planner] object JoinPlacement {
 /**
  * Tells when one side of a join had better be copied to each executor.
  *
- * @param copies how often each row then moves
- * @param heapBytes of the driver, through which the rows pass
  * @param isAllowed false in a session that forbids Spark's broadcasts
  */
-private[planner] final case class CopyCosts(copies: Int, heapBytes: Long, isAllowed: Boolean) {
+private[planner] final class CopyCosts(cluster: ClusterModel, val isAllowed: Boolean) {
+  private val copies = cluster.movesToAll
+  private val fewRows = cluster.magnify.rowLimit(CopyCosts.FewRows)
+  private val mostRows = cluster.magnify.rowLimit(CopyCosts.MostRows)
+  private val mostBytes =
+    cluster.magnify.byteLimit((cluster.driverHeapBytes / CopyCosts.TablesInAHeap).min(CopyCosts.MostBytes))
 
   /** The copies then move fewer rows than the other side would, and one thread soon makes a table of them. */
   def pays(rows: Long, otherRows: Double): Boolean =
-    isAllowed && (rows <= CopyCosts.FewRows || rows <= CopyCosts.MostRows && rows.toDouble * copies.max(2) <= otherRows)
+    isAllowed && (rows <= fewRows || rows <= mostRows && rows.toDouble * copies.max(2) <= otherRows)
 
-  def fits(bytes: Double): Boolean = bytes <= (heapBytes / CopyCosts.TablesInAHeap).min(CopyCosts.MostBytes)
+  /** For rows that a setting limits. That limit does not grow with the data. */
+  def allowsAtMost(rows: Long): Boolean = isAllowed && rows <= CopyCosts.MostRows
+
+  def fits(bytes: Double): Boolean = bytes <= mostBytes
 }
 
 private[planner] object CopyCosts {
-  private val FewRows = 10000
-  private val MostRows = 2000000
+  private val FewRows = 10000L
+  private val MostRows = 2000000L
 
   /** Many queries may each have such a table at once. */
   private val TablesInAHeap = 100

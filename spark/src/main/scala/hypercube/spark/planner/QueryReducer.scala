@@ -209,9 +209,11 @@ private[spark] final class QueryReducer(
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
     val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns, listener))
-    val survivors = new Survivors(runtime, planner, reduction, run, stringBytes, listener.sent(0, _))
+    val cluster = layout.definition.plannedCluster(session)
+    val survivors =
+      new Survivors(runtime, planner, reduction, run, stringBytes, cluster.executorLoad, listener.sent(0, _))
     scope.hold(survivors.lease)
-    val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
+    val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes(cluster) else -1
     val placement =
       new SurvivorPlacement(
         planner,
@@ -219,8 +221,9 @@ private[spark] final class QueryReducer(
         stringBytes,
         errors,
         cellBytes,
-        gridCost * QueryReducer.SingleCellPaths,
-        options.mostGatheredRows(opened, planner.keyedScans))
+        conf.magnify.rowLimit(gridCost(cluster) * QueryReducer.SingleCellPaths).toDouble,
+        options.mostGatheredRows(opened, planner.keyedScans)
+      )
     val joins = options.placement(errors, new RowSpread(mostRows))
     val reduced = ReducedPlan.of(opened, survivors, placement, joins)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
@@ -301,9 +304,11 @@ private[spark] final class QueryReducer(
 
   private def limits(layout: ClusterLayout, coversOthers: Boolean): ReductionPlan.Limits = {
     val rows = if (conf.features.eager) 0 else layout.definition.rows
+    val cost = gridCost(layout.definition.plannedCluster(session))
     new ReductionPlan.Limits(
-      (rows * QueryReducer.EnoughFraction).toLong.min(gridCost * QueryReducer.SingleCellBytes / 1000),
-      (rows * QueryReducer.MaskedFraction).toLong.min(gridCost * QueryReducer.SingleCellRows),
+      (rows * QueryReducer.EnoughFraction).toLong
+        .min(conf.magnify.byteLimit(cost * QueryReducer.SingleCellBytes) / 1000),
+      (rows * QueryReducer.MaskedFraction).toLong.min(conf.magnify.rowLimit(cost * QueryReducer.SingleCellRows)),
       if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.workingBytes),
       coversOthers,
       batch.isEmpty
@@ -311,16 +316,16 @@ private[spark] final class QueryReducer(
   }
 
   /** A grid and a pass each have a fixed cost on every executor, so among many a single cell may be so many times larger. */
-  private lazy val gridCost: Int =
-    (ClusterModel.planned(session).executors / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
+  private def gridCost(cluster: ClusterModel): Int =
+    (cluster.executors / QueryReducer.ExecutorsWorthACell).round.toInt.max(1).min(4)
 
   /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
-  private lazy val singleCellBytes: Long =
+  private def singleCellBytes(cluster: ClusterModel): Long =
     if (conf.workers.isDefined || conf.slices.isDefined) -1
     else {
       val memory = runtime.memoryForCells.values
       val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
-      conf.cellBytes.getOrElse(perCore).min(gridCost * QueryReducer.SingleCellBytes)
+      conf.magnify.byteLimit(conf.cellBytes.getOrElse(perCore).min(gridCost(cluster) * QueryReducer.SingleCellBytes))
     }
 }
 
@@ -340,7 +345,7 @@ private[spark] object QueryReducer {
   private val SingleCellRows = 1000000L
 
   /** A few seconds' work at most, since bounds spare the join most of them. */
-  private val SingleCellPaths = 1e8
+  private val SingleCellPaths = 100000000L
 
   private val ExecutorsWorthACell = 32.0
 

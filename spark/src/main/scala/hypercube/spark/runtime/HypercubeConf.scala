@@ -16,10 +16,11 @@ final case class HypercubeConf(
     cellBytes: Option[Long],
     blockRows: Int,
     slices: Option[Int],
+    magnify: Magnification,
     isInBatch: Boolean = false,
     hasFullReserve: Boolean = false,
     isReadAsRdd: Boolean = false) {
 
   /** So many rows are soon copied or laid out, so no plan goes out of its way to leave them where they lie. */
-  def fewRows: Long = stayRows.fold(Long.MaxValue)(_.min(200000).max(100))
+  def fewRows: Long = stayRows.fold(Long.MaxValue)(rows => magnify.rowLimit(rows.min(200000).max(100)))
 }

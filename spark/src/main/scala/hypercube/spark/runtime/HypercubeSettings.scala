@@ -14,6 +14,9 @@ final case class HypercubeSetting(name: String, defaultValue: String, doc: Strin
   private[spark] def count(conf: SQLConf, most: Long): Option[Long] =
     Some(read(conf, s"a whole number from 0 to $most")(_.toLongOption.filter(n => n >= 0 && n <= most))).filter(_ > 0)
 
+  private[spark] def factor(conf: SQLConf, most: Long): Double =
+    read(conf, s"a number from 1 to $most")(_.toDoubleOption.filter(n => n >= 1 && n <= most))
+
   private def read[T](conf: SQLConf, expected: String)(parse: String => Option[T]): T = {
     val text = conf.getConfString(name, defaultValue)
     parse(text.trim).getOrElse(throw new CodedException(ErrorCode.BAD_OPTION, s"$name must be $expected, not '$text'"))
@@ -23,6 +26,7 @@ final case class HypercubeSetting(name: String, defaultValue: String, doc: Strin
 /** The engine's settings, all of which a session may change. */
 object HypercubeSettings {
   private val MaxWorkers = 100000L
+  private val MaxMagnify = 1000000L
 
   private def setting(name: String, default: Any, doc: String) =
     HypercubeSetting(s"spark.hypercube.$name", default.toString, doc)
@@ -91,6 +95,14 @@ object HypercubeSettings {
   private val Eager =
     setting("eager", false, "For tests: reduce, fold, band, prune and split wherever possible, whatever it costs.")
 
+  // It shows on small data the routes and the numbers of tasks of a large cluster. It is off because those cost small
+  // data far more than they save. Turn it on only in tests and benchmarks. See journal/decisions/cluster-model.md.
+  private val Magnify = setting(
+    "magnify",
+    1,
+    "For tests and benchmarks: choose routes and size stages as if tables had so many times their rows, on as many machines as that needs."
+  )
+
   def all(): java.util.List[HypercubeSetting] =
     Seq(
       Enabled,
@@ -113,7 +125,8 @@ object HypercubeSettings {
       PlanMemory,
       BlockRows,
       Slices,
-      Eager
+      Eager,
+      Magnify
     ).asJava
 
   /** Refuses a value before it is set. Afterwards even the statement that would mend it could not be planned. */
@@ -151,6 +164,8 @@ object HypercubeSettings {
 
   private[spark] def planMemory(conf: SQLConf): Option[Long] = PlanMemory.count(conf, Long.MaxValue)
 
+  private[spark] def magnify(conf: SQLConf): Magnification = Magnification(Magnify.factor(conf, MaxMagnify))
+
   private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(
     Workers.count(conf, MaxWorkers).map(_.toInt),
     new OptimizerFeatures(Skew.isOn(conf), Fold.isOn(conf), Bands.isOn(conf), Eager.isOn(conf)),
@@ -163,6 +178,7 @@ object HypercubeSettings {
     LayoutScratch.count(conf, Long.MaxValue),
     CellMemory.count(conf, Long.MaxValue),
     BlockRows.count(conf, TileBlockHeader.MAX_ROWS.toLong).fold(BlockRows.defaultValue.toInt)(_.toInt),
-    Slices.count(conf, 256).map(_.toInt)
+    Slices.count(conf, 256).map(_.toInt),
+    magnify(conf)
   )
 }

@@ -11,8 +11,9 @@ import hypercube.core.shuffle.TileSchema
 import hypercube.core.stats.StatisticsCollector
 import hypercube.spark.layout.reduction.{ReducedInput, SurvivorRows}
 import hypercube.spark.ledger.{JoinLedger, JoinProgress, QueryListener, RowLimit}
+import hypercube.spark.logical.scans.{OpenedPlan, ScanOfTable}
 import hypercube.spark.logical.{GroupedOutput, MultiJoin}
-import hypercube.spark.runtime.{DriverRuntime, ExecutorCommand, HypercubeConf}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime, ExecutorCommand, HypercubeConf}
 import hypercube.spark.runtime.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -41,7 +42,7 @@ private[spark] final class MultiwayJoinExecution(
     survivors: SurvivorRows = SurvivorRows.Zero) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
-  private val room = new Room(runtime, conf)
+  private val room = new Room(runtime, conf, ClusterModel.planned(session).holding(largestTableRows).executorLoad)
 
   private val lease = new ScratchLease
   scope.hold(lease)
@@ -115,6 +116,15 @@ private[spark] final class MultiwayJoinExecution(
     }
   }
 
+  /** 0 if the block reads no table that knows its rows. */
+  private def largestTableRows: Long = block.sources
+    .flatMap(source => OpenedPlan.leavesOf(source.plan))
+    .flatMap {
+      case scan: ScanOfTable => Seq(scan.table)
+      case leaf => OpenedPlan.tablesOf(leaf)
+    }
+    .foldLeft(0L)(_ max _.rows)
+
   /** Waits until the round may map. In a batch, it is planned again if a machine has come or gone meanwhile. */
   private def inTurn(round: RoundLease, listener: QueryListener): PlannedJoin = {
     val first = withinBound(planned, listener)
@@ -142,7 +152,7 @@ private[spark] final class MultiwayJoinExecution(
     } yield {
       val now = planned.capacity
       val capacity =
-        new ClusterCapacity(OptionalInt.of(most.cells), now.machines, now.cores, now.memoryBytes, now.queries)
+        new ClusterCapacity(OptionalInt.of(most.cells), now.machines, now.cores, now.memoryBytes, now.queries, now.load)
       PlannedJoin.of(block, reduced, statistics, capacity, conf)
     }
     smaller.getOrElse(planned)

@@ -6,16 +6,26 @@ import scala.jdk.OptionConverters._
 import hypercube.core.plan.{ClusterCapacity, GridPlan}
 import hypercube.core.schedule.{JoinStageScheduler, RoundDemand, SchedulingOptions}
 import hypercube.spark.layout.reduction.SurvivorRows
-import hypercube.spark.runtime.{DriverRuntime, HypercubeConf}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeConf}
 
-/** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
-private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
+/**
+ * How much of the cluster a round may reckon with, and how finely its work is dealt out there.
+ *
+ * @param executorLoad as in `ClusterModel`
+ */
+private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf, executorLoad: Double) {
   def capacity: ClusterCapacity = {
     val machines = runtime.cluster.executors
     val cores = math.max(1, runtime.cluster.cores / machines)
     val queries = crowd.max(1).min(Room.LargestCrowd)
     val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30)
-    new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
+    new ClusterCapacity(
+      conf.workers.toJavaPrimitive,
+      machines,
+      cores,
+      conf.cellBytes.getOrElse(memory),
+      queries,
+      executorLoad)
   }
 
   /** How many tasks the round could use. Little work gets few, since each has a price. */

@@ -23,6 +23,7 @@ private[spark] final class Survivors private[spark] (
     reduction: Reduction,
     run: ReductionRun,
     stringBytes: Map[Int, Long],
+    executorLoad: Double,
     onSent: Long => Unit) {
   private val handler = runtime.scheduler.newShuffleId()
   private val columns = planner.atoms.indices.map(planner.columns)
@@ -128,7 +129,7 @@ private[spark] final class Survivors private[spark] (
 
   /** Each executor's shards, in as many groups as are worth a task. */
   private def byOwner(rows: Long): Seq[Seq[Int]] = {
-    val tasks = 1 + rows / assignment.members / Survivors.TaskRows
+    val tasks = 1 + (rows * executorLoad).toLong / assignment.members / Survivors.TaskRows
     (0 until assignment.shards)
       .groupBy(shard => assignment.owner(shard) -> assignment.place(shard) % tasks)
       .values

@@ -4,6 +4,7 @@ import hypercube.spark.logical.CountedScan
 import hypercube.spark.logical.scans.OpenedPlan
 import scala.util.Try
 
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{LeafExecNode, SparkPlan}
@@ -30,8 +31,9 @@ private[spark] final class FitShufflesToLayout(shards: () => Option[Int]) extend
   /** Every mapper pays for each partition, and so does the driver. A reduction may leave a thousandth of a large layout. */
   private def partitionsFor(plan: SparkPlan, shards: Int): Int = {
     val most = PartitionsOfAShard * shards
+    def rows = rowsRead(plan) * HypercubeSettings.magnify(conf).factor
     if (most <= FewPartitions) most
-    else java.lang.Long.highestOneBit((rowsRead(plan) / LeastPartitionRows).toLong).max(FewPartitions).min(most).toInt
+    else java.lang.Long.highestOneBit((rows / LeastPartitionRows).toLong).max(FewPartitions).min(most).toInt
   }
 
   /** It looks into finished stages, so that the number stays the same when Spark plans again. */

@@ -2,6 +2,7 @@ package hypercube.spark.planner.rules
 
 import hypercube.spark.fixes.WindowSizeCheckExec
 import hypercube.spark.layout.reduction.SurvivorScanExec
+import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
@@ -42,7 +43,10 @@ private object SortFewRowsInOneTask {
 
   /** A value that depends on its partition must keep that partition. */
   private def areFew(rows: SparkPlan): Boolean = rows match {
-    case stage: ShuffleQueryStageExec => stage.isMaterialized && stage.getRuntimeStatistics.sizeInBytes <= FewBytes
+    case stage: ShuffleQueryStageExec =>
+      stage.isMaterialized && stage.getRuntimeStatistics.sizeInBytes <= HypercubeSettings
+        .magnify(stage.conf)
+        .byteLimit(FewBytes)
     case _: BaseAggregateExec | _: ProjectExec | _: FilterExec | _: SortExec | _: WindowExec |
         _: WindowGroupLimitExec =>
       rows.expressions.forall(_.deterministic) && areFew(rows.children.head)

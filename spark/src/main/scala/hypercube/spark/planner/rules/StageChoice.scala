@@ -187,7 +187,7 @@ private[spark] object StageChoice {
   }
 
   def isLarge(step: LogicalPlan, conf: HypercubeConf): Boolean =
-    OpenedPlan.tablesOf(step).exists(conf.features.eager || _.rows >= FewestRows)
+    OpenedPlan.tablesOf(step).exists(conf.features.eager || _.rows >= conf.magnify.rowLimit(FewestRows))
 
   private def isAggregated(column: Expression): Boolean = column.exists(_.isInstanceOf[AggregateExpression])
 
