@@ -1,13 +1,12 @@
 package org.apache.spark.sql.hypercube
 
-import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.util.CompletionIterator
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.tile.TileBlockHeader
 import hypercube.core.vector.exchange.{BatchCodec, PartitionedBlocks}
 import _root_.hypercube.spark.layout.ShardPartitioning
-import _root_.hypercube.spark.runtime.HypercubeSettings
+import _root_.hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import _root_.hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec, ValueKinds}
 import _root_.hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.rdd.RDD
