@@ -75,6 +75,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [With `TERM=dumb`, Ctrl-C closed the shell's session](control-c-closes-dumb-shell.md)
 - [A node did not notice that the cluster file had changed the coordinators](coordinators-change-unnoticed.md)
 - [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](correlated-limit-judged-before-simplifying.md)
+- [A pandas total in a correlated subquery was NULL over no rows](correlated-pandas-total-is-null.md)
 - [Five forms of correlated subquery ended in INTERNAL_ERROR](correlated-subqueries-fail-internally.md)
 - [One flipped bit in a layout's file changed the answer](corrupt-layout-file.md)
 - [The counts for a bound could outlast the query by hours](counting-never-ends.md)

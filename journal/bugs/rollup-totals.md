@@ -17,10 +17,6 @@ A FILTER on a DISTINCT also made Spark fail on an ordered `listagg`. Computed ar
 
 **Python.** A pandas aggregate function takes no FILTER, and Spark never calls it on no rows, not even without a `GROUP BY`. NULL would be wrong for a function that counts.
 So a window over each group, which needs the aggregate's own shuffle and sort, drops the placeholder, or fails the query if it is alone (`PythonTotalsTest`).
-A correlated subquery without keys is left as Spark plans it, and gives NULL.
+A total without keys is [computed as a group](correlated-pandas-total-is-null.md).
 
 **Test.** `GroupingSetsTest`, against DuckDB.
-
-**Still open.** That NULL is the known issue `correlated-pandas-total-is-null`, which a review of the documents found unlisted and `PythonTotalsTest.aCorrelatedTotalOverNoRowsFailsToo` shows.
-Spark turns the subquery into an outer join with a grouping, and takes NULL for the function's value where a row has no partner. No fix was tried. The right value needs a call of Python on no rows.
-Failing instead would also end the queries for which NULL is right, such as those with a maximum.

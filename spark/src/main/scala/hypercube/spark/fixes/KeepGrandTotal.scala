@@ -4,6 +4,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.types.DataType
 
 /**
  * Gives a ROLLUP, CUBE or GROUPING SETS over no rows its grand total.
@@ -13,7 +14,8 @@ import org.apache.spark.sql.catalyst.rules.Rule
  */
 private object KeepGrandTotal extends Rule[LogicalPlan] {
   private val NoRowsForPython: String =
-    "The total of a Python aggregate function over no rows cannot be computed. Test for an empty input first."
+    "The total of a Python aggregate function over no rows cannot be computed. " +
+      "Add a GROUP BY, which gives no row for an empty input, and so NULL in a subquery."
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
@@ -21,26 +23,34 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
       plan.transformUpWithSubqueries {
         case OverGroupingSets(sets) if sets.grandTotals.nonEmpty =>
           if (canSkipRows(sets.aggregate)) withPlaceholders(sets)
-          else failingIfEmpty(sets.aggregate, keyValues(sets))
-        case total @ Aggregate(Seq(), _, _, _) if total.resolved && !canSkipRows(total) && !isCorrelated(total) =>
-          failingIfEmpty(total, read => Seq(read))
+          else failingIfEmpty(sets)
+        case total @ Aggregate(Seq(), _, _, _) if total.resolved && !canSkipRows(total) => asOnlyGroup(total)
       }
 
   /** An aggregate function that is written in Python takes no FILTER. */
   private def canSkipRows(aggregate: Aggregate): Boolean =
     !aggregate.expressions.exists(_.exists(_.isInstanceOf[PythonUDAF]))
 
-  /** Spark turns such an aggregate into one with keys, and supplies the value for no rows itself. */
-  private def isCorrelated(total: Aggregate): Boolean = total.exists(_.expressions.exists(SubExprUtils.containsOuter))
+  /**
+   * Computes the total as a group, and fails if there is none. The failure is the total's value for no rows, so Spark
+   * keeps it when it turns a correlated subquery into a join.
+   */
+  private def asOnlyGroup(total: Aggregate): LogicalPlan = {
+    val calls = total.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct
+    val values = calls.map(Alias(_, "total")())
+    val hasGroup = GreaterThan(Count(Literal(1)).toAggregateExpression(), Literal(0L))
+    total.copy(child = Aggregate(Seq(Literal.TrueLiteral), values, total.child)).transformExpressionsUp {
+      case call: AggregateExpression =>
+        val value = values.find(_.child == call).get.toAttribute
+        If(hasGroup, First(value, ignoreNulls = false).toAggregateExpression(), noRowsForPython(value.dataType))
+    }
+  }
 
-  /** Gives, for the columns that an aggregate reads, their values in each of its totals. */
-  private type Totals = Seq[Attribute] => Seq[Seq[Expression]]
-
-  private def keyValues(sets: GroupingSetsAggregate): Totals =
-    read => sets.grandTotals.map(total => read.map(sets.valueIn(total, _)))
+  private def noRowsForPython(dataType: DataType): Expression =
+    RaiseError(Literal(NoRowsForPython)).copy(dataType = dataType)
 
   private def withPlaceholders(sets: GroupingSetsAggregate): LogicalPlan = {
-    val rows = inputAndPlaceholders(sets.aggregate, keyValues(sets))
+    val rows = inputAndPlaceholders(sets)
     val nulls = AttributeSet(rows.output.filter(_.nullable))
     over(rows, sets.aggregate).transformExpressionsUp { case call: AggregateExpression =>
       onlyWhere(rows.output.last, call, nulls)
@@ -48,21 +58,24 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
   }
 
   /** Spark cannot call a Python function on no rows. So a placeholder is dropped, or fails if it is all of its group. */
-  private def failingIfEmpty(aggregate: Aggregate, totals: Totals): LogicalPlan = {
-    val rows = inputAndPlaceholders(aggregate, totals)
+  private def failingIfEmpty(sets: GroupingSetsAggregate): LogicalPlan = {
+    val aggregate = sets.aggregate
+    val rows = inputAndPlaceholders(sets)
     val isInput = rows.output.last
     val keys = over(rows, aggregate).groupingExpressions
     val group = WindowSpecDefinition(keys, Nil, SpecifiedWindowFrame(RowFrame, UnboundedPreceding, UnboundedFollowing))
     val hasInput = Alias(WindowExpression(Max(isInput).toAggregateExpression(), group), "has_input")()
-    val failure = RaiseError(Literal(NoRowsForPython)).copy(dataType = isInput.dataType)
+    val failure = noRowsForPython(isInput.dataType)
     over(Filter(If(hasInput.toAttribute, isInput, failure), Window(Seq(hasInput), keys, Nil, rows)), aggregate)
   }
 
   /** The last column is false in a placeholder. */
-  private def inputAndPlaceholders(aggregate: Aggregate, totals: Totals): LogicalPlan = {
+  private def inputAndPlaceholders(sets: GroupingSetsAggregate): LogicalPlan = {
+    val aggregate = sets.aggregate
     val read = aggregate.child.output.filter(aggregate.references.contains).distinctBy(_.exprId)
     val input = Project(read :+ Alias(Literal.TrueLiteral, "is_input")(), aggregate.child)
-    Union(input +: totals(read).map(total => placeholder(total :+ Literal.FalseLiteral, input.output)))
+    val totals = sets.grandTotals.map(total => read.map(sets.valueIn(total, _)))
+    Union(input +: totals.map(total => placeholder(total :+ Literal.FalseLiteral, input.output)))
   }
 
   private def over(rows: LogicalPlan, aggregate: Aggregate): Aggregate = {
