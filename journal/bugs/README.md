@@ -201,7 +201,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One flipped bit in an input's footer loaded the wrong number of rows](input-footer-miscounts-rows.md)
 - [A secure cluster's own traffic was not encrypted](internal-traffic-in-the-clear.md)
 - [Known issues that were weighed again, and left open](issues-left-open.md)
-- [JDBC's `executeUpdate` throws after its change is saved](jdbc-update-throws-after-saving.md)
+- [JDBC's `executeUpdate` threw after its change was saved](jdbc-update-throws-after-saving.md)
 - [A join listed no input files](join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](join-waits-for-own-limit.md)

@@ -1,4 +1,4 @@
-# JDBC's `executeUpdate` throws after its change is saved
+# JDBC's `executeUpdate` threw after its change was saved
 
 **Found by.** An independent tester of the clients.
 
@@ -6,9 +6,21 @@
 
 **Cause.** A change answers with a receipt. Spark's driver runs the statement by `execute`, and then throws if the result has columns.
 
-**Fix.** None; the bug is open. The driver's code was read, and `execute`, `executeQuery` and `executeUpdate` cannot be told apart at a gateway. It could know the driver by its user agent. Two remedies were weighed, and neither was built:
+**Fix.** A change that the driver sends by itself answers without columns, as it does in stock Spark. `CALL change` gives every client the receipt.
 
-- An answer without columns takes the documented receipt from `execute`, and moves the same failure to `executeQuery`. The driver also cannot learn how many rows changed.
-- Refusing the driver's changes breaks `execute`, which works today.
+`execute`, `executeQuery` and `executeUpdate` send the same request, so one answer must serve all three:
 
-**Test.** `RemoteCommandsTest.aChangeGivesTheJdbcDriverNoColumns`, marked as a known issue. It checks the driver's condition through the JVM client, since the driver is no dependency.
+| Answer | `executeUpdate` | `execute` | `executeQuery` |
+|---|---|---|---|
+| The receipt, as before | Throws after saving | Works | Works |
+| No columns, which we chose | Works | Works, without a receipt | Throws after saving |
+| A refusal | Throws | Throws | Throws |
+
+JDBC itself says that `executeQuery` is not for changes, and tools send them by one of the other two.
+
+**A wrong guess.** We meant to know the driver by its user agent, `Spark Connect JDBC`. But it reads its URL after it has set that, so `;user_agent=my-tool` would have brought the bug back.
+`ClientType` therefore takes every JVM client for the driver unless it has the Scala client's default name.
+
+**Test.** `RemoteCommandsTest.aChangeGivesTheJdbcDriverNoColumns` checks the driver's condition through the JVM client, since the driver is no dependency.
+
+**Cost.** A JDBC program, or a JVM client with a name of its own, that read the receipt of a plain statement must use `CALL change`. A `CALL` always has columns, so `executeUpdate` still throws after one.

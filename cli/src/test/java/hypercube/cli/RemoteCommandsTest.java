@@ -10,7 +10,6 @@ import hypercube.cli.client.GatewayProcess;
 import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.result.ResultParts;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Commands that run in this process, and what they make of faults on the way to their gateway and of each other. */
 @Tag("slow")
@@ -339,12 +340,27 @@ class RemoteCommandsTest {
     }
 
     /** The JDBC driver's {@code executeUpdate} runs a statement through this client, and then throws if it has columns. */
-    @Test
-    @KnownIssue(name = "jdbc-update-throws-after-saving", failsWith = "executeUpdate would throw")
-    void aChangeGivesTheJdbcDriverNoColumns() throws IOException {
-        try (var session = SessionFactory.remote(gateway.url() + "/;user_agent=Spark%20Connect%20JDBC")) {
-            var answer = session.sql("CREATE TABLE by_jdbc (x INT)");
-            assertEquals(List.of(), List.of(answer.columns()), "executeUpdate would throw");
+    @ParameterizedTest
+    @CsvSource({"Spark%20Connect%20JDBC, by_jdbc", "named_in_the_url, by_tool"})
+    void aChangeGivesTheJdbcDriverNoColumns(String agent, String table) throws IOException {
+        try (var session = SessionFactory.remote(gateway.url() + "/;user_agent=" + agent)) {
+            for (String change : List.of(
+                    "CREATE TABLE %s (x INT)",
+                    "INSERT INTO %s VALUES (1), (2), (3)",
+                    "UPDATE %s SET x = 4 WHERE x = 1",
+                    "EXECUTE IMMEDIATE 'DELETE FROM %s WHERE x = 2'")) {
+                assertEquals(0, session.sql(change.formatted(table)).columns().length, change);
+            }
+            var receipt = session.sql("CALL change('INSERT INTO %s VALUES (5)')".formatted(table));
+            assertEquals(3L, receipt.first().<Long>getAs("rows"));
+        }
+        try (var session = SessionFactory.remote(gateway.url())) {
+            assertEquals(
+                    "[[3], [4], [5]]",
+                    session.sql("FROM %s ORDER BY x".formatted(table))
+                            .collectAsList()
+                            .toString());
+            assertEquals(3L, session.sql("DROP TABLE " + table).first().<Long>getAs("rows_before"));
         }
     }
 

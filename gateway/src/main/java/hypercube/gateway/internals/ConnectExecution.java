@@ -88,6 +88,10 @@ public final class ConnectExecution {
         return holder.request().getUserContext().getUserId();
     }
 
+    public ClientType client() {
+        return new ClientType(holder.request().getClientType());
+    }
+
     public Object request() {
         return holder.request();
     }

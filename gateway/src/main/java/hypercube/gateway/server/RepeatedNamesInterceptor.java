@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import hypercube.gateway.internals.ClientType;
 import hypercube.gateway.result.ColumnNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,8 +36,7 @@ record RepeatedNamesInterceptor() implements ServerInterceptor {
         return new SimpleForwardingServerCallListener<>(next.startCall(renaming, headers)) {
             @Override
             public void onMessage(Q request) {
-                // A program may choose the first word, and the client adds the versions.
-                renaming.isForJvm = clientOf(request).contains(" jvm/");
+                renaming.isForJvm = new ClientType(clientOf(request)).isJvm();
                 super.onMessage(request);
             }
         };

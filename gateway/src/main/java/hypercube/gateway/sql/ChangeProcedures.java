@@ -63,10 +63,16 @@ final class ChangeProcedures {
                     List.of(required("name", StringType), optional("shared", BooleanType)),
                     ChangeProcedures::share));
 
+    /** JDBC's {@code executeUpdate} throws if its answer has columns, although the change has been saved by then. */
     record CarryOut(ChangeStatement statement) implements Procedure.Body {
         @Override
         public ProcedureResult answer(ProcedureCall call) {
-            return change(call, statement);
+            boolean mayBeJdbc = ConnectExecution.ownsThisThread()
+                    && ConnectExecution.ofThisThread(call.session().sparkContext())
+                            .client()
+                            .mayBeJdbc();
+            ProcedureResult receipt = change(call, statement);
+            return mayBeJdbc ? ProcedureResult.NONE : receipt;
         }
     }
 

@@ -12,6 +12,8 @@ import org.apache.spark.sql.types.StructType;
 
 /** The rows that a procedure returns. */
 record ProcedureResult(StructType readSchema, InternalRow[] rows) implements LocalScan {
+    static final ProcedureResult NONE = new ProcedureResult(new StructType(), new InternalRow[0]);
+
     private static final Map<String, StructType> SCHEMAS = new ConcurrentHashMap<>();
 
     /** @param columns as in {@code CREATE TABLE}; a constant */
