@@ -382,7 +382,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A ROLLUP over a join failed if its input had one column twice](rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](rollup-totals.md)
 - [A rounded choice did not equal itself](rounded-choice-differs-from-itself.md)
-- [Behind a router, a deposed NameNode is believed](router-hides-failover.md)
+- [Behind a router, a deposed NameNode was believed](router-hides-failover.md)
 - [An analyst's limit on rows held only for the cube](row-limit-bypassed.md)
 - [A DELETE overwrote a column in the rows that it kept](row-operation-column-overwritten.md)
 - [A stock client's query moved rows before it had an estimate](rows-move-while-connect-plans.md)
@@ -476,6 +476,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two writes of one folder both succeeded, and left both results](two-writes-keep-both.md)
 - [The loss of the mapper of several large splits exhausted the retry budget](unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](unpin-after-a-failover.md)
+- [A NameNode that could not prove its lead was believed](unproven-namenode-is-believed.md)
 - [A copy was marked as damaged because its DataNode did not answer](unread-copy-marked-as-damaged.md)
 - [A query that was not reduced got a bound in place of its exact estimate](unreduced-query-gets-a-bound.md)
 - [A hub that the sample missed exhausted the heap](unsampled-hub.md)

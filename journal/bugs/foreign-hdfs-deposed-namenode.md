@@ -15,7 +15,7 @@ It is made in the nearest folder that the user may write to, or else at home or 
 | Our own proxy provider | Hadoop caches its clients, so it would need a second client for each user, and would have to wrap the site's provider |
 | Compare the NameNode's address before and after | A client can leave a NameNode and return within one listing |
 
-**Test.** Four cases of `UnfencedNameNodeTest`, each of which fails without the fix. [A user who may write nowhere](hdfs-bugs-left-open.md) is still exposed.
+**Test.** Four cases of `UnfencedNameNodeTest`, each of which fails without the fix. [A user who may write nowhere](unproven-namenode-is-believed.md) was still exposed.
 
 **Cost.** Only on another site's HDFS. Catching up takes two calls in place of one. With several NameNodes, there is one more journalled change for each new client, failover, listing of input and opening of a CSV file.
 Those wait 20 s for safe mode to end and then fail, as finding the latest version already did. The count of failovers is read from a private method of Hadoop's. Nothing was timed.

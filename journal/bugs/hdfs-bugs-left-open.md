@@ -2,21 +2,6 @@
 
 [A deposed NameNode of another HDFS](foreign-hdfs-deposed-namenode.md) and [forgotten reports of damage](whole-with-a-bad-copy.md) are fixed. These remain.
 
-## read-only-user-at-deposed-namenode
-
-`UnfencedNameNodeTest.oneWhoMayWriteNowhereSeesTheWorkOfASuccessorThatHasSteppedDown` shows it. A stock NameNode's reply to a read is the same whether or not it has been deposed, since it does not know.
-
-| Who else could tell | Why that fails |
-|---|---|
-| The journals, through a change | This user can make none to the file tree |
-| The journals, through a delegation token | That needs no permission, and in a trial the deposed NameNode failed to journal it. But with default settings and no Kerberos it gave no token and journalled nothing, and HDFS gives none to a user who logged in with one. Each listing would also make a credential at the site |
-| The journals, directly | A site gives that access only to its NameNodes |
-| The other NameNodes | [They are asked](read-only-user-misses-input.md), which finds a successor that leads or is silent. One that is a standby again looks like one that never led |
-| Their last transactions' numbers, in their replies | [They are compared](standby-is-ahead-of-its-leader.md), but are there only if the site has turned them on. With default settings both NameNodes said 0. The calls that ask for them are the superuser's |
-| The same numbers, on their web pages | In a trial `/jmx` gave 2 for the deposed NameNode and 5 for the standby. But a client need not know those addresses, or be let in. A closed port would either refuse sound reads or delay each one and prove nothing, so this was not built |
-
-Refusing such a user would be safe, but would also refuse every sound read on a fenced HDFS. The user can neither publish nor expire there. A load from that HDFS into another store can miss input.
-
 ## damage-report-reaches-no-namenode
 
 `DamagedReplicaRemoverTest.damageThatAReaderFindsWhileNoNameNodeRunsIsRemembered` shows it. The reader gets the right bytes from another copy, and `DFSClient` drops its report after the last try.

@@ -1,6 +1,6 @@
 # A user who may write nowhere missed input while two NameNodes claimed to lead
 
-**Found by.** A developer. It was a known issue, of which [a part remains](hdfs-bugs-left-open.md#read-only-user-at-deposed-namenode).
+**Found by.** A developer. It was a known issue, of which [a part remained](unproven-namenode-is-believed.md).
 
 **How it showed.** On another site's unfenced HDFS, a listing lacked a file that had been made under the successor.
 
@@ -12,3 +12,5 @@
 
 **Cost.** Only for such a user: one call to each NameNode at each confirmation. The user is also refused on a fenced HDFS while its standby is down, and behind several routers, which all claim to lead.
 A folder to write in, or a URL with one host, avoids that.
+
+**Since then.** This check and its tests are gone, since [such a user is refused](unproven-namenode-is-believed.md) unless the HDFS is declared fenced.

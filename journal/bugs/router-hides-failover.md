@@ -1,4 +1,4 @@
-# Behind a router, a deposed NameNode is believed
+# Behind a router, a deposed NameNode was believed
 
 **Found by.** A review of the documents, which admitted it without a known issue.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `ConfirmedReads` asks for [a new confirmation](foreign-hdfs-deposed-namenode.md) when its client changes NameNode. Here the router changes it, and the client counts no failover.
 
-**Fix.** None was tried, and it is the known issue `router-hides-failover`. A journalled change after every read would narrow the gap, but not close it, since a router can leave a NameNode and return between two calls. A site that fences its NameNodes is safe.
+**Fix.** A router is [refused until its HDFS is declared fenced](unproven-namenode-is-believed.md). A journalled change after every read would narrow the gap, but not close it, since a router can leave a NameNode and return between two calls. A site that fences its NameNodes is safe.
 
-**Test.** `RoutedNameNodesTest`, which is expected to fail. It runs Hadoop's own router, and tells it the NameNodes' states in place of its polling. Without a router the same steps pass, in `UnfencedNameNodeTest`.
+**Test.** `RoutedNameNodesTest`. It runs Hadoop's own router, and tells it the NameNodes' states in place of its polling.
 
 **Cost.** The tests of `cluster` need two more of Hadoop's jars.

@@ -230,7 +230,9 @@ class SavedStoresTest {
     @Test
     void checksumsFollowAStoreToHdfsAndBack() throws IOException {
         var base = folder.resolve("hdfs").toFile();
-        try (var cluster = new MiniDFSCluster.Builder(new Configuration(), base).build()) {
+        var fenced = new Configuration();
+        fenced.setBoolean(StoreDisk.FENCED_PREFIX + "localhost", true);
+        try (var cluster = new MiniDFSCluster.Builder(fenced, base).build()) {
             Fixture onHdfs = upload(unpack(WITHOUT_CHECKSUMS), cluster, "/first");
             NameNodeAdapter.enterSafeMode(cluster.getNameNode(), false);
             assertFalse(migrate(onHdfs.disk()));

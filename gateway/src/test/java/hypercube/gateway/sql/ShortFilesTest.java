@@ -66,7 +66,8 @@ class ShortFilesTest {
                     .set("spark.hadoop.fs.hdfs.impl.disable.cache", "true")
                     .set("spark.hadoop.dfs.client.failover.max.attempts", "0")
                     .set("spark.hadoop.dfs.client.retry.max.attempts", "0")
-                    .set("spark.hadoop.dfs.client.failover.proxy.provider.localhost", Closing.class.getName());
+                    .set("spark.hadoop.dfs.client.failover.proxy.provider.localhost", Closing.class.getName())
+                    .set("spark.hadoop.hypercube.hdfs.fenced.localhost", "true");
             String root = "hdfs://localhost:" + hdfs.getNameNodePort();
             try (var spark =
                     SparkSession.builder().config(DriverSettings.addTo(conf)).create()) {

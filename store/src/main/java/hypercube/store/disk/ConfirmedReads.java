@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
@@ -17,7 +18,6 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.HAUtilClient;
 import org.apache.hadoop.io.retry.RetryInvocationHandler;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.StandbyException;
@@ -28,13 +28,17 @@ import org.apache.hadoop.security.AccessControlException;
  *
  * <p>Such a NameNode answers reads from its memory, but cannot journal a change. So a change confirms that a NameNode has
  * all that was done before it. HDFS's client may turn to another NameNode in any call, and an answer counts only if it has
- * not done so since the confirmation. Other file systems, a lone NameNode and our cluster's own need none of this.
+ * not done so since the confirmation. Where there can be no such proof, the read is refused until the operator
+ * declares that HDFS {@linkplain StoreDisk#FENCED_PREFIX fenced}. Other file systems and our cluster's own need none of this.
  */
 public final class ConfirmedReads {
     private static final Duration LONGEST_FAILOVER = Duration.ofSeconds(20);
     private static final long POLL_MILLIS = 200;
     private static final int MOST_ATTEMPTS = 10;
     private static final long UNCHANGED = -1;
+
+    /** These lead to an HDFS too, but not through a client whose failovers can be counted. */
+    private static final Set<String> INDIRECT_SCHEMES = Set.of("viewfs", "webhdfs", "swebhdfs");
 
     /** Hadoop has no public count. The NameNode's address would not do, since a client can leave it and return. */
     private static final Method FAILOVER_COUNT =
@@ -50,7 +54,13 @@ public final class ConfirmedReads {
         if (mayBeStale(system)) {
             confirm(system, near);
         } else if (HdfsDisk.isForeign(system)) {
-            journalAfterSafeMode(system, near);
+            try {
+                journalAnywhere(system, near);
+            } catch (RemoteException failure) {
+                if (!isSafeMode(failure)) {
+                    throw failure;
+                }
+            }
         }
     }
 
@@ -90,7 +100,14 @@ public final class ConfirmedReads {
     }
 
     private static boolean mayBeStale(FileSystem system) {
-        return HdfsDisk.isForeign(system) && HAUtilClient.isClientFailoverConfigured(system.getConf(), system.getUri());
+        return (HdfsDisk.isForeign(system)
+                        || INDIRECT_SCHEMES.contains(system.getUri().getScheme()))
+                && !system.getConf().getBoolean(declarationFor(system), false);
+    }
+
+    private static String declarationFor(FileSystem system) {
+        return StoreDisk.FENCED_PREFIX
+                + Objects.requireNonNullElse(system.getUri().getHost(), "default");
     }
 
     /** Returns the count of failovers for which the confirmation holds. */
@@ -98,6 +115,9 @@ public final class ConfirmedReads {
         for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
             long before = failovers(system);
             journalAfterSafeMode(system, near);
+            if (!NameNodeLink.isDirect((DistributedFileSystem) system)) {
+                throw unproven(system, "a router or a proxy may change NameNode unnoticed");
+            }
             if (failovers(system) == before) {
                 CONFIRMED_AT.merge(system, before, Math::max);
                 return before;
@@ -111,40 +131,37 @@ public final class ConfirmedReads {
         long deadline = System.nanoTime() + LONGEST_FAILOVER.toNanos();
         while (true) {
             try {
-                journalAnywhere(system, near);
-                return;
-            } catch (RemoteException failure) {
-                boolean isInSafeMode = failure.getClassName().endsWith(".SafeModeException");
-                if (isInSafeMode && !mayBeStale(system)) {
+                if (journalAnywhere(system, near)) {
                     return;
                 }
-                if (!isInSafeMode) {
+                throw unproven(
+                        system, "this user may write neither in %s, nor above it, at home or in /tmp".formatted(near));
+            } catch (RemoteException failure) {
+                if (!isSafeMode(failure)) {
                     throw failure;
                 }
                 if (System.nanoTime() - deadline > 0) {
-                    throw new RemoteException(
-                            failure.getClassName(),
-                            "The NameNode of " + system.getUri() + " is in safe mode, so it cannot prove that it still"
-                                    + " leads and knows every file. Try again after safe mode, or name the leading"
-                                    + " NameNode in the URL, as hdfs://HOST:PORT/PATH.");
+                    throw new RemoteException(failure.getClassName(), refusal(system, "it is in safe mode for now"));
                 }
                 pause();
             }
         }
     }
 
-    /** A user who may write in none of these folders can only ask the NameNodes which of them leads. */
-    private static void journalAnywhere(FileSystem system, Path near) throws IOException {
+    private static boolean isSafeMode(RemoteException failure) {
+        return failure.getClassName().endsWith(".SafeModeException");
+    }
+
+    /** Tells whether the user may write in any of the folders that were tried. */
+    private static boolean journalAnywhere(FileSystem system, Path near) throws IOException {
         Stream<Path> upwards = Stream.iterate(near, Objects::nonNull, Path::getParent);
         Stream<Path> usuallyWritable = Stream.of(system.getHomeDirectory(), new Path("/tmp"));
         for (Path folder : Stream.concat(upwards, usuallyWritable).toList()) {
             if (journalIn(system, folder)) {
-                return;
+                return true;
             }
         }
-        if (mayBeStale(system)) {
-            NameNodeStates.requireOneLeader(system);
-        }
+        return false;
     }
 
     /** Gives a folder the access time that it has already, which HDFS journals although it changes nothing. */
@@ -166,14 +183,28 @@ public final class ConfirmedReads {
         }
     }
 
-    private static long failovers(FileSystem system) {
-        Object namenode = ((DistributedFileSystem) system).getClient().getNamenode();
+    private static long failovers(FileSystem system) throws IOException {
+        if (!(system instanceof DistributedFileSystem hdfs)) {
+            throw unproven(system, "only a client of hdfs:// can tell which NameNode answers");
+        }
+        Object namenode = hdfs.getClient().getNamenode();
         try {
             FAILOVER_COUNT.setAccessible(true);
             return (long) FAILOVER_COUNT.invoke(Proxy.getInvocationHandler(namenode));
         } catch (ReflectiveOperationException failure) {
             throw new IllegalStateException("This version of Hadoop does not count a client's failovers", failure);
         }
+    }
+
+    /** It is the storage's fault, and not a file's, but no outage that waiting would end. */
+    private static IOException unproven(FileSystem system, String reason) {
+        return new RemoteException(IOException.class.getName(), refusal(system, reason));
+    }
+
+    private static String refusal(FileSystem system, String reason) {
+        return ("The NameNode of %s cannot prove that it still leads, since %s. A deposed one would hide files."
+                        + " If that HDFS fences its NameNodes, or has only one, set spark.hadoop.%s=true.")
+                .formatted(system.getUri(), reason, declarationFor(system));
     }
 
     private static IOException unsteady(FileSystem system) {

@@ -128,10 +128,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
         hdfs().setTimes(path(folder), System.currentTimeMillis(), -1);
     }
 
-    /**
-     * Our own cluster's HDFS needs nothing. Another shows a change before it is journalled, and may have a deposed NameNode.
-     * A lone NameNode in safe mode journals nothing, and is believed.
-     */
+    /** Our own cluster's HDFS needs nothing. Another shows a change before it is journalled, and may have a deposed NameNode. */
     @Override
     public void catchUp(String folder) throws IOException {
         ConfirmedReads.catchUp(hdfs(), path(folder));

@@ -24,6 +24,12 @@ public interface StoreDisk {
     String NEVER_STALE_PREFIX = "hypercube.hdfs.never-stale.";
 
     /**
+     * Followed by the host in an HDFS's URLs, this is the Hadoop setting by which an operator declares that no deposed
+     * NameNode of that HDFS goes on answering.
+     */
+    String FENCED_PREFIX = "hypercube.hdfs.fenced.";
+
+    /**
      * Ends the name of a local store's folder while a cluster takes it over. The rename fences off the loads under way, whose
      * drafts go with it. No other can begin, since {@link #makeFolder} fails under the old name.
      */

@@ -57,9 +57,12 @@ class HdfsDiskTest {
     }
 
     @Test
-    void aLoneNameNodeInSafeModeIsStillRead() throws IOException {
+    void aLoneNameNodeInSafeModeIsReadOnceItIsDeclaredFenced() throws IOException {
         try (MiniDFSCluster hdfs = builder().build()) {
-            StoreDisk disk = StoreDisk.at(hdfs.getURI() + "/store", new Configuration());
+            var settings = new Configuration();
+            settings.setBoolean("fs.hdfs.impl.disable.cache", true);
+            settings.setBoolean(StoreDisk.FENCED_PREFIX + hdfs.getURI().getHost(), true);
+            StoreDisk disk = StoreDisk.at(hdfs.getURI() + "/store", settings);
             disk.touch("versions/1");
             NameNodeAdapter.enterSafeMode(hdfs.getNameNode(), true);
             assertEquals(1, new VersionHistory(disk).latest());

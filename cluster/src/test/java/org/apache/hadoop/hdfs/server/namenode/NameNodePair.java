@@ -1,8 +1,14 @@
 package org.apache.hadoop.hdfs.server.namenode;
 
 import static org.apache.hadoop.hdfs.InProcessHdfs.ANY_PORT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.input.FileListing;
 import hypercube.testing.ReservedPorts;
 import java.io.IOException;
 import java.net.URI;
@@ -78,6 +84,23 @@ abstract class NameNodePair {
             other.mkdirs(path, null, true);
         }
         assertTrue(first.isActiveState(), "it does not know that it is deposed");
+    }
+
+    /** Neither a store nor a load gets a listing there, and both name the setting that would allow it. */
+    static void assertRefusedUntilDeclared(String hdfs, Configuration settings, String reason) {
+        StoreDisk disk = StoreDisk.at(hdfs + "/", settings);
+        String setting = "hypercube.hdfs.fenced." + URI.create(hdfs).getHost() + "=true";
+        var ofLoad = assertThrows(CodedException.class, () -> FileListing.of(hdfs + "/old/*", settings));
+        assertEquals(ErrorCode.STORAGE_UNAVAILABLE, ofLoad.code());
+        for (Exception refusal : List.of(
+                ofLoad,
+                assertThrows(IOException.class, () -> disk.catchUp("old")),
+                assertThrows(IOException.class, () -> disk.list("old")))) {
+            assertTrue(
+                    refusal.getMessage().contains(reason)
+                            && refusal.getMessage().contains(setting),
+                    refusal::toString);
+        }
     }
 
     static void stallWrites(FSEditLog log, CompletableFuture<Void> until) throws IllegalAccessException {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.disk.StoreDisk;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -17,7 +16,6 @@ import org.apache.hadoop.hdfs.server.federation.resolver.NamenodeStatusReport;
 import org.apache.hadoop.hdfs.server.federation.router.Router;
 import org.apache.hadoop.hdfs.server.federation.store.driver.impl.StateStoreFileImpl;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
-import org.apache.hadoop.util.ExitUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -51,21 +49,22 @@ class RoutedNameNodesTest extends NameNodePair {
         router.start();
     }
 
+    /** The router would go on at the deposed NameNode if the second stepped down, and its client would not notice. */
     @Test
-    @KnownIssue(name = "router-hides-failover", failsWith = "the new file is still listed")
-    void aStoreThatHasCaughtUpDoesNotFallBackOnADeposedNameNode() throws Exception {
+    void nothingIsReadThroughARouterUntilItsHdfsIsDeclaredFenced() throws Exception {
         deposeTheFirstAndMake("/old/new");
         reportThatOnlyTheSecondAnswers();
-        StoreDisk disk = StoreDisk.at("hdfs://routers/", behindTheRouter());
+        String byAddress = "hdfs://127.0.0.1:" + router.getRpcServerAddress().getPort();
+        for (String hdfs : List.of("hdfs://routers", byAddress)) {
+            assertRefusedUntilDeclared(hdfs, behindTheRouter(), "a router");
+        }
+
+        FileSystem.closeAll();
+        Configuration declared = behindTheRouter();
+        declared.setBoolean("hypercube.hdfs.fenced.routers", true);
+        StoreDisk disk = StoreDisk.at("hdfs://routers/", declared);
         disk.catchUp("old");
         assertEquals(1, disk.list("old").size());
-
-        second.transitionToStandby();
-        try {
-            assertEquals(1, disk.list("old").size(), "the new file is still listed");
-        } catch (IOException noLeader) {
-            assertTrue(ExitUtil.terminateCalled(), "the deposed NameNode has tried to exit");
-        }
     }
 
     private void reportThatOnlyTheSecondAnswers() throws Exception {

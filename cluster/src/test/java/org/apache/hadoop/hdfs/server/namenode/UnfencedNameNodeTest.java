@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.input.FileListing;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.security.PrivilegedAction;
 import java.security.PrivilegedExceptionAction;
@@ -16,12 +16,16 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
+import org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.ExitUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store on HDFS's own NameNodes, which nothing fences. */
 @Tag("slow")
@@ -62,63 +66,66 @@ class UnfencedNameNodeTest extends NameNodePair {
         assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
     }
 
-    @Test
-    void oneWhoMayWriteNowhereIsRefusedWhileTwoClaimToLead() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"leads", "is silent", "has stepped down"})
+    void oneWhoMayWriteNowhereIsRefusedWhileTheSuccessor(String state) throws Exception {
         deposeTheFirstAndMake("/old/new");
-        assertReaderIsRefused("each claim to lead");
-
-        first.getNamesystem().getEditLog().abortCurrentLogSegment();
-        first.transitionToStandby();
-        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
-    }
-
-    @Test
-    void andWhileASuccessorMayBeSilent() throws Exception {
-        deposeTheFirstAndMake("/old/new");
-        ((NameNodeRpcServer) second.getRpcServer()).stop();
-        assertReaderIsRefused("does not tell whether it leads");
-    }
-
-    @Test
-    void andWhileAStandbyTellsOfLaterChangesThanTheLeader() throws Exception {
-        first = restart(first, tellingOfChanges("first"));
-        second = restart(second, tellingOfChanges("second"));
-        first.transitionToActive();
-        first.getRpcServer().mkdirs("/old/earlier", FsPermission.getDirDefault(), true);
-        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
-
-        second.transitionToActive();
-        second.getRpcServer().mkdirs("/old/new", FsPermission.getDirDefault(), true);
-        second.transitionToStandby();
-        assertReaderIsRefused("has later changes");
-    }
-
-    private Configuration tellingOfChanges(String namenode) {
-        Configuration settings = settings(namenode);
-        settings.setBoolean("dfs.namenode.state.context.enabled", true);
-        return settings;
-    }
-
-    private void assertReaderIsRefused(String reason) {
-        Configuration settings = beginningAt("first,second");
-        List<PrivilegedAction<Throwable>> reads = List.of(
-                () -> assertThrows(
-                        IOException.class,
-                        () -> StoreDisk.at("hdfs://pair/", settings).list("old")),
-                () -> assertThrows(RuntimeException.class, () -> FileListing.of("hdfs://pair/old/*.csv", settings)));
-        for (PrivilegedAction<Throwable> read : reads) {
-            String refusal =
-                    UserGroupInformation.createRemoteUser("reader").doAs(read).getMessage();
-            assertTrue(refusal.contains(reason), refusal);
+        switch (state) {
+            case "is silent" -> ((NameNodeRpcServer) second.getRpcServer()).stop();
+            case "has stepped down" -> second.transitionToStandby();
+            default -> {}
+        }
+        for (String hdfs : List.of("hdfs://pair", addressOfTheFirst())) {
+            UserGroupInformation.createRemoteUser("reader").doAs((PrivilegedAction<Void>) () -> {
+                assertRefusedUntilDeclared(hdfs, beginningAt("first,second"), "may write neither");
+                return null;
+            });
         }
     }
 
     @Test
-    @KnownIssue(name = "read-only-user-at-deposed-namenode", failsWith = "the new file is listed")
-    void oneWhoMayWriteNowhereSeesTheWorkOfASuccessorThatHasSteppedDown() throws Exception {
+    void suchAUserReadsAnHdfsThatIsDeclaredFenced() throws Exception {
         deposeTheFirstAndMake("/old/new");
-        second.transitionToStandby();
-        assertFindsTheNewFile(UserGroupInformation.createRemoteUser("reader"), "old");
+        first.getNamesystem().getEditLog().abortCurrentLogSegment();
+        first.transitionToStandby();
+        Configuration settings = beginningAt("first,second");
+        settings.setBoolean("hypercube.hdfs.fenced.pair", true);
+        StoreDisk disk = StoreDisk.at("hdfs://pair/", settings);
+        PrivilegedExceptionAction<Integer> count = () -> {
+            disk.catchUp("old");
+            return disk.list("old").size();
+        };
+        assertEquals(1, UserGroupInformation.createRemoteUser("reader").doAs(count));
+    }
+
+    @Test
+    void aClientThatFollowsAMovingAddressIsRefused() {
+        Configuration settings = new HdfsConfiguration();
+        settings.setClass("dfs.client.failover.proxy.provider.127.0.0.1", IPFailoverProxyProvider.class, Object.class);
+        assertRefusedUntilDeclared(addressOfTheFirst(), settings, "may change NameNode unnoticed");
+    }
+
+    @Test
+    void aLoadThroughAMountTableIsRefusedUntilThatIsDeclaredFenced() throws Exception {
+        client.create("/old/monday.csv", false).close();
+        Configuration settings = beginningAt("first,second");
+        settings.set("fs.viewfs.mounttable.site.link./in", "hdfs://pair/old");
+        settings.setBoolean("fs.viewfs.impl.disable.cache", true);
+        String refusal = assertThrows(CodedException.class, () -> FileListing.of("viewfs://site/in/*.csv", settings))
+                .getMessage();
+        assertTrue(refusal.contains("hypercube.hdfs.fenced.site=true"), refusal);
+        settings.setBoolean("hypercube.hdfs.fenced.site", true);
+        assertEquals(
+                1, FileListing.of("viewfs://site/in/*.csv", settings).files().size());
+    }
+
+    @Test
+    void aDeposedNameNodeThatAUrlNamesListsNoInput() throws Exception {
+        client.create("/old/monday.csv", false).close();
+        deposeTheFirstAndMake("/old/new");
+        assertThrows(
+                CodedException.class, () -> FileListing.of(addressOfTheFirst() + "/old/*", new HdfsConfiguration()));
+        endTheFirst();
     }
 
     @Test
@@ -134,16 +141,22 @@ class UnfencedNameNodeTest extends NameNodePair {
     }
 
     @Test
-    void aLoadThatSafeModeRefusesNamesAUrlThatWorks() throws Exception {
+    void aLoadThatSafeModeRefusesNamesASettingThatWorks() throws Exception {
         client.create("/old/monday.csv", false).close();
         client.setSafeMode(SafeModeAction.SAFEMODE_ENTER);
         Configuration settings = beginningAt("first,second");
         String refusal = assertThrows(RuntimeException.class, () -> FileListing.of("hdfs://pair/old/*.csv", settings))
                 .getMessage();
-        assertTrue(refusal.contains("safe mode") && refusal.contains("hdfs://HOST:PORT/"), refusal);
+        assertTrue(refusal.contains("safe mode") && refusal.contains("hypercube.hdfs.fenced.pair=true"), refusal);
 
-        String direct = "hdfs://127.0.0.1:" + first.getNameNodeAddress().getPort() + "/old/*.csv";
-        assertEquals(1, FileListing.of(direct, settings).files().size());
+        FileSystem.closeAll();
+        settings.setBoolean("hypercube.hdfs.fenced.pair", true);
+        assertEquals(
+                1, FileListing.of("hdfs://pair/old/*.csv", settings).files().size());
+    }
+
+    private String addressOfTheFirst() {
+        return "hdfs://127.0.0.1:" + first.getNameNodeAddress().getPort();
     }
 
     private void assertFindsTheNewFile(UserGroupInformation user, String folder) throws Exception {
