@@ -13,3 +13,7 @@ The store made it worse in two places. The collector deleted a whole folder when
 **Test.** `ConfirmingNameNodeTest`, of which four cases in five fail with HDFS's own NameNode; the fifth is an orderly hand-over. `StaleDiskTest`, whose three cases each ended in `CORRUPT_STORE` before. `LeaderTermTest` covers a pause. The known issue's case moved from `HdfsDiskTest` to `ConfirmingNameNodeTest`, since the store's tests run HDFS's own NameNode.
 
 **Cost.** One round trip to the journals in each call. An HDFS that is not ours must fence its NameNodes itself.
+
+**Since then.** The reproduction on five machines stopped striking. It lost the packets that held a manifest's or a folder's name, and a secure cluster now encrypts them. With `secure = false` it strikes again.
+`ReturningClientTest` needs no timing: every call goes to the deposed NameNode first, for the latest version, a load's input and a load's folder. With a stock NameNode all three answers are stale, and with ours none is.
+`faults/run deposed` has real loads, queries and expiry, and resets connections whatever their bytes are.
