@@ -491,7 +491,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A variable's value hid the rest of its line](variable-begins-a-comment.md)
 - [The value of a variable escaped from a comment](variable-escapes-from-comment.md)
 - [The variance of huge values was NaN](variance-overflows-to-nan.md)
-- [Some variants are read unchecked](variant-read-unchecked.md)
+- [Some variants were read unchecked](variant-read-unchecked.md)
 - [A VARIANT variable changed its type in a failover](variant-variable-changes-type.md)
 - [A chain of computed columns took exponential time](vector-columns-computed-again.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](view-ignores-the-pin.md)

@@ -15,7 +15,7 @@ A `MERGE` stored a variant without metadata, and then the column could not be re
 | A Parquet file that is loaded, or read by its path. An analyst could write two binary fields and read them back as a variant | `CheckedParquetFormat` |
 | Every row that the store writes | `RollingFileWriter` |
 
-Spark Connect has no literal for a variant, so a parameter cannot bring one. Tables of other catalogs are read by their own readers, and are checked only if their rows are stored.
+Spark Connect has no literal for a variant, so a parameter cannot bring one. Tables of other catalogs and shredded variants [came later](variant-read-unchecked.md).
 
 **Test.** `VariantBytesTest`, the two tests of variants in `ForeignParquetTest`, and those in `test_smuggling.py`.
 

@@ -196,17 +196,34 @@ class ForeignParquetTest {
     }
 
     /** Spark rebuilds it from unchecked bytes, and so repeats the items that overlap, however many they become. */
-    @Test
-    @KnownIssue(name = "variant-read-unchecked", failsWith = "nothing was thrown")
-    void aMalformedPartOfAShreddedVariantIsRefused() throws Exception {
-        it.replace("t=" + shreddedVariant("sound", "0c07"));
-        assertEquals(List.of("[7]"), it.rows("SELECT to_json(v) FROM t"));
-        Path malformed = shreddedVariant("malformed", "03020000020c07");
-        assertFails(ErrorCode.CORRUPT_FILE, "malformed.parquet", () -> it.append("t=" + malformed));
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "value: unhex('%s'), typed_value: NULL::DOUBLE                                    | 7",
+                "value: NULL::BINARY, typed_value: [{value: NULL::BINARY, typed_value: 1}, {value: unhex('%s'), typed_value: NULL::INT}] | [1,7]",
+                "value: NULL::BINARY, typed_value: {metadata: {typed_value: 1}, typed_value: {value: unhex('%s')}}     | {metadata:1,typed_value:7}"
+            })
+    void aMalformedPartOfAShreddedVariantIsRefused(String parts, String json) throws Exception {
+        it.replace("t=" + shreddedVariant("sound", parts.formatted("0c07")));
+        assertEquals(List.of("[" + json + "]"), it.rows("SELECT replace(to_json(v), '\"') FROM t"));
+        Path malformed = shreddedVariant("malformed", parts.formatted("03020000020c07"));
+        assertFails(ErrorCode.CORRUPT_FILE, "malformed.parquet holds a malformed", () -> it.append("t=" + malformed));
     }
 
-    private Path shreddedVariant(String name, String hex) throws Exception {
-        String parts = "{metadata: unhex('010000'), value: unhex('%s'), typed_value: NULL::DOUBLE}".formatted(hex);
+    @Test
+    void variantsThatSparkHasShreddedAreLoaded() {
+        String rows = "SELECT parse_json(element_at(array('{\"a\":[1,{\"b\":2}],\"c\":3}', '{\"a\":[1,2],\"c\":\"x\"}',"
+                + " '{\"c\":4,\"k' || id || '\":[true]}', NULL), id::INT % 4 + 1)) AS v FROM range(400)";
+        it.replace("t=" + it.parquet("SELECT v, struct(v) AS s FROM (%s)".formatted(rows)));
+        assertEquals(
+                it.rows("SELECT to_json(v), to_json(v) FROM (%s)".formatted(rows)),
+                it.rows("SELECT to_json(v), to_json(s.v) FROM t"));
+    }
+
+    private Path shreddedVariant(String name, String shredded) throws Exception {
+        String parts = "{metadata: unhex('010000'), %s}".formatted(shredded);
         Path file = write(name, "SELECT %s AS v".formatted(parts), "");
         editFooter(
                 file,

@@ -45,10 +45,6 @@ public final class DriverSettings {
             // On, it saves fetches between two executors of one machine, which our clusters do not have. Keep it
             // off while only a shuffle's writer can check its index, as the same entry tells.
             Map.entry("spark.shuffle.readHostLocalDisk", "false"),
-            // On, a scan of Parquet files outside the store reads only the needed parts of a shredded variant, a gain
-            // that we have not measured. It then takes variants apart before they can be checked. Turn it on when
-            // Spark checks them. See journal/bugs/malformed-variant.md.
-            Map.entry("spark.sql.variant.pushVariantIntoScan", "false"),
             Map.entry("spark.sql.sources.commitProtocolClass", StagedWrites.class.getName()),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // On, it saves some fetches over the network, a gain that we have not measured and that has no journal

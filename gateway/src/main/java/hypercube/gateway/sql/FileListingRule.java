@@ -97,8 +97,7 @@ final class FileListingRule extends Rule<LogicalPlan> {
                     files.partitionSchema(),
                     files.dataSchema(),
                     files.bucketSpec(),
-                    // Spark takes all Parquet formats for equal, so it keeps a new one only with the new option.
-                    VariantGuard.formatFor(files),
+                    files.fileFormat(),
                     files.options().$plus(new Tuple2<>(LISTING, listing.apply(files))),
                     files.sparkSession());
             return scan.copy(marked, scan.output(), scan.catalogTable(), scan.isStreaming(), scan.stream());

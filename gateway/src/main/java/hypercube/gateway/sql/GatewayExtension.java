@@ -14,7 +14,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
-        extensions.injectCheckRule(session -> VariantGuard::checkLocalRows);
+        VariantGuard.install(extensions);
         TextParameters.install(extensions);
         SessionCatalogGuard.refuseAllButViews(extensions);
         return BoxedUnit.UNIT;

@@ -33,6 +33,7 @@ public final class GuestDriver {
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
         TextParameters.install(extensions);
+        VariantGuard.install(extensions);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());

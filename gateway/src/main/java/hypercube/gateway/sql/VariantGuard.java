@@ -4,34 +4,39 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.store.input.CheckedParquetFormat;
+import hypercube.store.input.CheckScannedVariants;
 import hypercube.store.table.VariantCheck;
+import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
-import org.apache.spark.sql.execution.datasources.FileFormat;
-import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.SparkPlan;
 import scala.runtime.BoxedUnit;
 
 /**
- * Keeps a malformed VARIANT out of everyone's queries. Only a client's own rows and a Parquet file can bring a variant's
- * bytes, since no literal or function takes them.
+ * Keeps a malformed VARIANT out of everyone's queries. Only a client's own rows and a scan can bring a variant's bytes,
+ * since no literal or function takes them.
  */
 final class VariantGuard {
     private VariantGuard() {}
 
-    static BoxedUnit checkLocalRows(LogicalPlan analysed) {
+    static void install(SparkSessionExtensions extensions) {
+        extensions.injectCheckRule(session -> VariantGuard::checkLocalRows);
+        extensions.injectColumnar(session -> new ColumnarRule() {
+            @Override
+            public Rule<SparkPlan> preColumnarTransitions() {
+                return new CheckScannedVariants();
+            }
+        });
+    }
+
+    private static BoxedUnit checkLocalRows(LogicalPlan analysed) {
         if (analysed.containsPattern(TreePattern.LOCAL_RELATION())) {
             analysed.foreachWithSubqueries(VariantGuard::checkOperator);
         }
         return BoxedUnit.UNIT;
-    }
-
-    static FileFormat formatFor(HadoopFsRelation files) {
-        return files.fileFormat().getClass() == ParquetFileFormat.class && VariantCheck.isNeededFor(files.dataSchema())
-                ? new CheckedParquetFormat()
-                : files.fileFormat();
     }
 
     private static BoxedUnit checkOperator(LogicalPlan operator) {

@@ -8,7 +8,6 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.SparkInternals;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -81,7 +81,6 @@ class ChangesTest {
     }
 
     @Test
-    @KnownIssue(name = "variant-read-unchecked", failsWith = "nothing was thrown")
     void aMalformedVariantInAnotherCatalogIsRefused() {
         session.conf().set("spark.sql.catalog.lake", "org.apache.iceberg.spark.SparkCatalog");
         session.conf().set("spark.sql.catalog.lake.type", "hadoop");
@@ -94,8 +93,30 @@ class ChangesTest {
         session.sql(create.formatted("overlapping", "03020000020c07"));
 
         assertEquals("[7]", rows("SELECT to_json(v) FROM lake.db.sound"));
-        var refusal = assertThrows(Exception.class, () -> rows("SELECT to_json(v) FROM lake.db.overlapping"));
-        assertTrue(refusal.getMessage().contains("malformed VARIANT"), refusal::getMessage);
+        assertEquals("[1]", rows("SELECT count(*) FROM lake.db.overlapping"));
+        for (String query : List.of(
+                "SELECT to_json(v) FROM %s",
+                "SELECT 1 FROM %s WHERE v:[1]::INT = 7",
+                "SELECT (SELECT max(v::STRING) FROM %s)",
+                "SELECT a.v::STRING FROM %1$s a JOIN %1$s b ON a.v::STRING = b.v::STRING")) {
+            assertMalformed(query.formatted("lake.db.overlapping"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void soIsOneInAFileWhicheverOfSparksReadersGetsIt(String olderReaders, @TempDir Path folder) {
+        session.conf().set("spark.sql.sources.useV1SourceList", olderReaders);
+        session.sql("SELECT struct(x'03020000020c07' AS value, x'010000' AS metadata) AS v")
+                .write()
+                .parquet(folder + "/rows");
+        session.read().schema("v VARIANT").parquet(folder + "/rows").createOrReplaceTempView("files");
+        assertMalformed("SELECT v:[1]::INT FROM files");
+    }
+
+    private void assertMalformed(String query) {
+        String refusal = ExceptionUtils.getRootCauseMessage(assertThrows(Exception.class, () -> rows(query)));
+        assertTrue(refusal.contains("malformed VARIANT"), refusal);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package hypercube.store.input;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.table.VariantCheck;
 import java.io.Closeable;
 import java.io.IOException;
@@ -81,6 +79,7 @@ public final class CheckedParquetFormat extends ParquetFileFormat {
             try {
                 if (unchecked == null) {
                     ParquetPageCheck.run(file, reader.hadoop().value().value());
+                    checkShreddedVariants();
                     unchecked = reader.unchecked().apply(file);
                 }
                 if (ahead == null && unchecked.hasNext()) {
@@ -106,14 +105,26 @@ public final class CheckedParquetFormat extends ParquetFileFormat {
             }
         }
 
-        private InternalRow checked(InternalRow row) {
-            if (!hasSoundVariants.test(row)) {
-                throw new CodedException(
-                        ErrorCode.CORRUPT_FILE,
-                        file.toPath()
-                                + " holds a malformed VARIANT, or one that Spark cannot read. Write that column as JSON text.");
+        private void checkShreddedVariants() {
+            if (VariantCheck.isNeededFor(reader.schema())) {
+                try (var parts =
+                        ParquetPageCheck.open(file, reader.hadoop().value().value())) {
+                    require(ShreddedVariantCheck.passes(parts));
+                } catch (IOException failure) {
+                    throw ReadErrorClassifier.file(file.toPath(), failure);
+                }
             }
+        }
+
+        private InternalRow checked(InternalRow row) {
+            require(hasSoundVariants.test(row));
             return row;
+        }
+
+        private void require(boolean hasOnlySoundVariants) {
+            if (!hasOnlySoundVariants) {
+                throw VariantCheck.malformedIn(file.toPath());
+            }
         }
     }
 }

@@ -33,8 +33,7 @@ record ParquetPageCheck(ColumnDescriptor column, ColumnChunkMetaData chunk, Inpu
     /** Checks the row groups that Spark reads for this part of a file. */
     static void run(PartitionedFile part, Configuration hadoop) {
         Path file = part.toPath();
-        var options = HadoopReadOptions.builder(hadoop, file).withRange(part.start(), part.start() + part.length());
-        try (var reader = ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop), options.build());
+        try (var reader = open(part, hadoop);
                 FSDataInputStream in = file.getFileSystem(hadoop).open(file)) {
             var schema = reader.getFileMetaData().getSchema();
             for (BlockMetaData rowGroup : reader.getRowGroups()) {
@@ -49,6 +48,12 @@ record ParquetPageCheck(ColumnDescriptor column, ColumnChunkMetaData chunk, Inpu
         } catch (IOException | RuntimeException failure) {
             throw ReadErrorClassifier.file(file, failure);
         }
+    }
+
+    static ParquetFileReader open(PartitionedFile part, Configuration hadoop) throws IOException {
+        Path file = part.toPath();
+        var options = HadoopReadOptions.builder(hadoop, file).withRange(part.start(), part.start() + part.length());
+        return ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop), options.build());
     }
 
     private void checkPages(long fileBytes) throws IOException {

@@ -19,7 +19,7 @@ import org.apache.spark.unsafe.types.VariantVal;
  * Checks the encoding of one VARIANT. Spark checks only the bounds of each read. It allocates whatever a count asks for,
  * and expands items that share their bytes, so a few bytes could fill any heap.
  */
-final class VariantBytes {
+public final class VariantBytes {
     /** Spark reads a variant by recursion. Its parser of JSON stops at 1,000 levels. */
     static final int MOST_LEVELS = 1100;
 
@@ -29,27 +29,39 @@ final class VariantBytes {
     private record Items(int count, int offsetBytes, int offsetsStart, int start) {}
 
     private final byte[] value;
-    private final List<String> keys = new ArrayList<>();
+    private final List<String> keys;
 
-    private VariantBytes(Variant variant) {
-        value = variant.getValue();
-        byte[] metadata = variant.getMetadata();
-        int offsetBytes = (metadata[0] >> 6 & 3) + 1;
-        int count = readUnsigned(metadata, 1, offsetBytes);
-        Objects.checkIndex(count, metadata.length);
-        for (int id = 0; id < count; id++) {
-            keys.add(VariantUtil.getMetadataKey(metadata, id));
-        }
+    private VariantBytes(byte[] value, List<String> keys) {
+        this.value = value;
+        this.keys = keys;
     }
 
     static boolean areWellFormed(VariantVal variant) {
+        return areWellFormed(variant.getMetadata(), List.of(variant.getValue()));
+    }
+
+    /** The parts of a shredded variant share its metadata. */
+    public static boolean areWellFormed(byte[] metadata, List<byte[]> values) {
         try {
-            new VariantBytes(new Variant(variant.getValue(), variant.getMetadata()))
-                    .checkValue(0, variant.getValue().length, 0);
+            List<String> keys = keysIn(metadata);
+            for (byte[] value : values) {
+                new VariantBytes(new Variant(value, metadata).getValue(), keys).checkValue(0, value.length, 0);
+            }
             return true;
         } catch (SparkRuntimeException | IllegalArgumentException | IndexOutOfBoundsException malformed) {
             return false;
         }
+    }
+
+    private static List<String> keysIn(byte[] metadata) {
+        int offsetBytes = (metadata[0] >> 6 & 3) + 1;
+        int count = readUnsigned(metadata, 1, offsetBytes);
+        Objects.checkIndex(count, metadata.length);
+        List<String> keys = new ArrayList<>();
+        for (int id = 0; id < count; id++) {
+            keys.add(VariantUtil.getMetadataKey(metadata, id));
+        }
+        return keys;
     }
 
     /** Returns the value's size in bytes. */

@@ -1,5 +1,7 @@
 package hypercube.store.table;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -24,6 +26,12 @@ public final class VariantCheck {
 
     public static boolean isNeededFor(DataType type) {
         return ofValues(type) != NOTHING_TO_CHECK;
+    }
+
+    public static CodedException malformedIn(Object source) {
+        return new CodedException(
+                ErrorCode.CORRUPT_FILE,
+                source + " holds a malformed VARIANT, or one that Spark cannot read. Write that column as JSON text.");
     }
 
     /** Holds for a row whose variants are all well formed. */
