@@ -193,6 +193,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`--help` gave exit code 4 only to loads and changes](help-narrows-exit-code-4.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](hidden-name-in-brackets.md)
+- [Iceberg could not read a snapshot with a BOOLEAN, a VARIANT or a VOID](iceberg-cannot-read-snapshot.md)
 - [A resumed night lost the pin of an Iceberg table that is read by its path](iceberg-path-loses-pin.md)
 - [A NULL index read the last element through IDENTIFIER](identifier-call-reads-last-element.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](idle-connections-silence-a-supervisor.md)

@@ -1,14 +1,17 @@
 package hypercube.store.table;
 
-import static org.apache.spark.sql.types.DataTypes.BinaryType;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import java.util.Map;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.SparkSchemaUtil;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DayTimeIntervalType;
@@ -17,7 +20,6 @@ import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.UserDefinedType;
-import org.apache.spark.sql.types.VariantType;
 import org.apache.spark.sql.types.YearMonthIntervalType;
 
 /** A table's columns as other Iceberg readers see them. A type that Iceberg lacks appears as Parquet stores it. */
@@ -40,6 +42,24 @@ public final class IcebergSchema {
         }
     }
 
+    /**
+     * The table's properties by which Iceberg can read these columns. VARIANT and VOID need version 3 of its format, which
+     * fewer readers know. Its vectorised reader lacks the encoding that version 2 of Parquet has for a BOOLEAN, as which a
+     * VOID is stored too.
+     */
+    static Map<String, String> propertiesFor(Schema schema) {
+        return Map.of(
+                TableProperties.FORMAT_VERSION,
+                has(schema, TypeID.VARIANT) || has(schema, TypeID.UNKNOWN) ? "3" : "2",
+                TableProperties.PARQUET_VECTORIZATION_ENABLED,
+                String.valueOf(!has(schema, TypeID.BOOLEAN) && !has(schema, TypeID.UNKNOWN)));
+    }
+
+    private static boolean has(Schema schema, TypeID type) {
+        return TypeUtil.indexById(schema.asStruct()).values().stream()
+                .anyMatch(field -> field.type().typeId() == type);
+    }
+
     private static DataType stored(DataType type) {
         if (type instanceof StructType struct) {
             StructType stored = new StructType();
@@ -50,12 +70,12 @@ public final class IcebergSchema {
         } else if (type instanceof ArrayType array) {
             return ArrayType.apply(stored(array.elementType()));
         } else if (type instanceof MapType map) {
-            return MapType.apply(stored(map.keyType()), stored(map.valueType()));
+            // Iceberg has no VOID key. Such a map is always empty.
+            DataType key = map.keyType() instanceof NullType ? IntegerType : stored(map.keyType());
+            return MapType.apply(key, stored(map.valueType()));
         } else if (type instanceof UserDefinedType<?> defined) {
             return stored(defined.sqlType());
-        } else if (type instanceof VariantType) {
-            return new StructType().add("value", BinaryType).add("metadata", BinaryType);
-        } else if (type instanceof YearMonthIntervalType || type instanceof NullType) {
+        } else if (type instanceof YearMonthIntervalType) {
             return IntegerType;
         }
         return type instanceof DayTimeIntervalType ? LongType : type;

@@ -86,21 +86,14 @@ public final class SnapshotMetadata {
     public Snapshot write(String folder, SnapshotContents table) throws IOException {
         Schema schema = IcebergSchema.of(table.schema());
         var io = new DiskFileIO(disk, Map.of());
+        Map<String, String> properties = new HashMap<>(IcebergSchema.propertiesFor(schema));
+        properties.put(SPARK_SCHEMA, table.schema().json());
+        properties.put(FILE_VERSIONS, JSON.writeValueAsString(table.versions()));
+        properties.put(TRAITS, JSON.writeValueAsString(table.traits()));
         UncataloguedTable head = new UncataloguedTable(
                 io,
                 TableMetadata.newTableMetadata(
-                        schema,
-                        PartitionSpec.unpartitioned(),
-                        disk.path(folder).toString(),
-                        Map.of(
-                                TableProperties.FORMAT_VERSION,
-                                "2",
-                                SPARK_SCHEMA,
-                                table.schema().json(),
-                                FILE_VERSIONS,
-                                JSON.writeValueAsString(table.versions()),
-                                TRAITS,
-                                JSON.writeValueAsString(table.traits()))));
+                        schema, PartitionSpec.unpartitioned(), disk.path(folder).toString(), properties));
         BaseTable iceberg = new BaseTable(head, folder);
         iceberg.updateProperties()
                 .set(
