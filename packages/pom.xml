@@ -80,6 +80,7 @@
               <artifactSet>
                 <includes>
                   <include>hypercube:*</include>
+                  <include>net.java.dev.jna:jna</include>
                   <include>org.webjars.npm:cytoscape</include>
                 </includes>
               </artifactSet>

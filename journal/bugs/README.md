@@ -278,6 +278,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A resumed night swept away another command's draft, which was then published in part](night-sweeps-live-draft.md)
 - [A night's pin on its version lapsed after a day](nights-pin-lapses.md)
 - [A layout could be too large to build again after one loss](no-room-to-rebuild.md)
+- [On Java 20 or later, one endless plan ended every planning limit](no-thread-stop-after-java-19.md)
 - [Without ANSI mode, NULL IN an empty list was sometimes NULL](null-in-empty-list.md)
 - [A NULL index read an array's last element](null-index-reads-last-element.md)
 - [An old backup that was restored under a running process gained no checksums](old-backup-never-sealed.md)

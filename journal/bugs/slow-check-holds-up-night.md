@@ -18,4 +18,4 @@ A thread that spins anywhere else is not stopped. The parser was [added later](r
 **Test.** `AwkwardNightsTest`, `EndlessPlanningTest`, and `test_planning.py` for cancelling.
 
 **Cost.** A query that takes over 4 s to plan has no say in its night's layout, and is not recognised as equal to another. One that takes over ten minutes fails.
-`Thread.stop` is gone in Java 20, so moving there needs another way.
+`Thread.stop` is gone in Java 20, so threads are now stopped [in another way](no-thread-stop-after-java-19.md).

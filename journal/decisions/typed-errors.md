@@ -27,4 +27,4 @@ We looked for replacements by reading Spark 4.1.4, and built none.
 |---|---|
 | `JobInterceptor` | A listener hears of a job after it has begun, which is too late to take a lease on the scratch data that it reads. It never hears of a cancellation that finds no running job, and a join has none for much of its preparation. The gateway could tell a query's scope itself, but `cancelJobGroup` on a user's own Spark would then stop nothing |
 | The faked `CommitDeniedException` | A task that starts on the wrong executor must run again without counting as a failure. `TaskKilledException` is the public way, but Spark's scheduler then sees a kill, as for a cancellation. It is the candidate to try, under the fault runs |
-| `Thread.stop` | Catalyst's rules and Java's regular expressions look at no interrupt, so without it `planningTimeout` could only abandon a thread that keeps a core for ever. Planning in another process would work, but needs a copy of the session there. It ties us to Java 17 |
+| `Thread.stop` | Catalyst's rules and Java's regular expressions look at no interrupt, so without it `planningTimeout` could only abandon a thread that keeps a core for ever. Planning in another process would work, but needs a copy of the session there. It tied us to Java 17, until [JVMTI took its place](../bugs/no-thread-stop-after-java-19.md) |

@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.spark.runtime.scope.PlanningLimit;
@@ -45,6 +46,23 @@ class EndlessPlanningTest {
         assertInstanceOf(
                 ThreadDeath.class,
                 assertThrows(ExecutionException.class, planning::get).getCause());
+    }
+
+    @Test
+    void aFailureInOneLimitEndsNoOther() {
+        var query = LocalSpark.session().sql("SELECT " + TEXT + MATCHES);
+        var hasFailed = new AtomicBoolean();
+        Runnable failing = () -> {
+            hasFailed.set(true);
+            throw new UnsupportedOperationException();
+        };
+        assertThrows(ThreadDeath.class, () -> {
+            try (var limit = PlanningLimit.watch(Duration.ZERO, () -> false, failing)) {
+                query.queryExecution().optimizedPlan();
+            }
+        });
+        assertTrue(hasFailed.get());
+        planningEndsAtTheLimit();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package hypercube.spark.limits
 
-import hypercube.spark.runtime.scope.PendingStop
+import hypercube.spark.runtime.scope.ThreadStopper
 import java.lang.management.ManagementFactory
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
-import scala.util.{Try, Using}
+import scala.util.Using
 
 /**
  * Takes its core from work that has been cancelled and does not look at its flag, as within one regular expression.
@@ -57,25 +57,12 @@ private[spark] object TaskReaper {
         val now = clock.getThreadCpuTime(thread.getId)
         cancelledAtNanos = cancelledAtNanos.orElse(Some(now))
         val used = (now - cancelledAtNanos.get).nanos
-        val hasStopped = used > Grace && isEvaluating && Try(stopIfEvaluating()).getOrElse(false)
+        val hasStopped = used > Grace && ThreadStopper.stopIf(thread)(isEvaluating)
         if (hasStopped) Duration.Zero else used
       }
     }
 
     override def close(): Unit = synchronized(watched -= this)
-
-    /** It is held still meanwhile, so that it is stopped where it was seen. A JVM later than 17 may not allow this. */
-    private def stopIfEvaluating(): Boolean = {
-      val (suspend, resume) = (classOf[Thread].getMethod("suspend"), classOf[Thread].getMethod("resume"))
-      val stop = classOf[Thread].getDeclaredMethod("stop0", classOf[Object])
-      stop.setAccessible(true)
-      suspend.invoke(thread)
-      val isSent =
-        try Option.when(isEvaluating)(stop.invoke(thread, new ThreadDeath)).isDefined
-        finally resume.invoke(thread)
-      if (isSent) PendingStop.deliver(isEvaluating)
-      isSent && !isEvaluating
-    }
 
     private def isEvaluating: Boolean = {
       val frames = thread.getStackTrace

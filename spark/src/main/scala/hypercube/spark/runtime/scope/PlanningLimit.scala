@@ -7,15 +7,16 @@ import java.util.concurrent.{Callable, ConcurrentHashMap, Executors, TimeUnit}
 import java.util.concurrent.atomic.AtomicLong
 import java.util.function.BooleanSupplier
 
-import scala.annotation.nowarn
+import scala.util.control.NonFatal
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder
+import org.slf4j.LoggerFactory
 
 /**
  * Bounds the processor time that one of the driver's threads spends on plans and expressions.
  *
  * Spark's rules and expressions never look at an interrupt, and a regular expression over constants can take years. So
- * such a thread is stopped with `Thread.stop`, and only while it is seen in code that works on nothing but its own plan or
+ * such a thread is stopped by [[ThreadStopper]], and only while it is seen in code that works on nothing but its own plan or
  * values. There it is like the stack overflow that any deep plan can cause. Only the time that is seen there counts, so
  * neither a busy machine, nor loading classes, nor waiting for storage does. Where a thread has several limits, its time counts
  * only against the latest.
@@ -45,7 +46,6 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
     Thread.`yield`()
   }
 
-  @nowarn("cat=deprecation")
   private def look(): Unit = synchronized {
     val before = seenNanos
     seenNanos = processorNanos(thread)
@@ -59,10 +59,7 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
         onExceeded.run()
       }
       // A thread that is given up has the time until the next look to notice that by itself.
-      if ((isExceeded || wasGivenUp) && mayBeStopped(thread)) {
-        thread.stop()
-        PendingStop.deliver(mayBeStopped(thread))
-      }
+      if (isExceeded || wasGivenUp) ThreadStopper.stopIf(thread)(mayBeStopped(thread))
       wasGivenUp = thread.isInterrupted || isGivenUp.getAsBoolean
     }
   }
@@ -108,11 +105,19 @@ object PlanningLimit {
 
   Executors
     .newSingleThreadScheduledExecutor(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("planning-limit").build)
-    .scheduleWithFixedDelay(() => watched.forEach(_.look()), PeriodMillis, PeriodMillis, TimeUnit.MILLISECONDS)
+    .scheduleWithFixedDelay(() => watched.forEach(lookAt), PeriodMillis, PeriodMillis, TimeUnit.MILLISECONDS)
+
+  /** A failure that reached the executor would end every limit. */
+  private def lookAt(limit: PlanningLimit): Unit =
+    try limit.look()
+    catch {
+      case failure @ (NonFatal(_) | _: OutOfMemoryError) =>
+        LoggerFactory.getLogger(getClass).warn(s"Cannot limit the planning of ${limit.thread.getName}", failure)
+    }
 
   /**
    * Watches this thread until the result is closed or the thread ends. It gets a `ThreadDeath` if it goes on planning
-   * beyond the limit, after an interrupt, or once it is given up. Neither callback may wait or throw.
+   * beyond the limit, after an interrupt, or once it is given up. Neither callback may wait.
    */
   def watch(limit: Duration, isGivenUp: BooleanSupplier, onExceeded: Runnable): PlanningLimit = {
     val watch = new PlanningLimit(limit, isGivenUp, onExceeded)
