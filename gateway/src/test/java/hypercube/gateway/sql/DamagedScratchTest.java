@@ -189,6 +189,7 @@ class DamagedScratchTest {
         var batches = session.range(0, 1, 1, 1).toJavaRDD().map(id -> new TooLargeForMemory(new byte[1 << 20]));
         var stored = ReplicatedRdd.<TooLargeForMemory>of(
                 batches.rdd(),
+                false,
                 discard -> BoxedUnit.UNIT,
                 (Function1<TooLargeForMemory, Object> & Serializable) batch -> 1,
                 batches.classTag());
