@@ -46,6 +46,12 @@ class OnACluster(unittest.TestCase):
 
 
 class EmptyDisks(OnACluster):
+    def test_hadoops_shell_finds_the_leader_and_tells_how_it_ended(self):
+        shell = [LAUNCHER, "cluster", "fs", "--home", self.cluster.folder / "home", "--"]
+        self.assertIn(b"/hypercube\n", subprocess.check_output([*shell, "-ls", "/"], timeout=900))
+        self.assertEqual(1, subprocess.run([*shell, "-ls", "/nothing"], timeout=900).returncode)
+        self.assertEqual(2, subprocess.run([*shell, "-nonsense"], timeout=900).returncode)
+
     def test_a_client_picks_a_version_and_reads_the_estimate_and_the_report(self):
         spark = self.enterContext(self.cluster.session())
         self.cluster.append(spark)
@@ -346,6 +352,11 @@ class Strangers(unittest.TestCase):
         shell = ["java", "-cp", f"{build}/lib/*:{self.home}/secrets/hadoop", "org.apache.hadoop.fs.FsShell"]
         subprocess.run([*shell, "-put", self.numbers, "/numbers.csv"], check=True, timeout=900)
         self.assertEqual(self.numbers.read_bytes(), subprocess.check_output([*shell, "-cat", "/numbers.csv"], timeout=900))
+
+    def test_hadoops_shell_has_the_clusters_keys(self):
+        shell = [LAUNCHER, "cluster", "fs", "--config", self.home / "cluster.conf", "--"]
+        subprocess.run([*shell, "-put", self.numbers, "/copy.csv"], check=True, timeout=900)
+        self.assertEqual(self.numbers.read_bytes(), subprocess.check_output([*shell, "-cat", "/copy.csv"], timeout=900))
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can record packets")
     def test_an_eavesdropper_gets_no_row_and_nothing_that_opens_a_port(self):

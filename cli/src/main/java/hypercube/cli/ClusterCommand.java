@@ -2,6 +2,7 @@ package hypercube.cli;
 
 import hypercube.cluster.ClusterAdmin;
 import hypercube.cluster.SecurityKeyGenerator;
+import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.local.LocalCluster;
 import hypercube.cluster.local.LocalClusterOptions;
 import hypercube.cluster.report.ClusterStatus;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.util.ToolRunner;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +33,8 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Start.class,
             ClusterCommand.MakeKeys.class,
             ClusterCommand.Format.class,
-            ClusterCommand.AcceptLoss.class
+            ClusterCommand.AcceptLoss.class,
+            ClusterCommand.FileShell.class
         })
 final class ClusterCommand {
     private ClusterCommand() {}
@@ -167,6 +171,35 @@ final class ClusterCommand {
                     Map.of("lost", lost),
                     "The cluster is starting without %s, which will set its log aside if it returns."
                             .formatted(String.join(" and ", lost)));
+        }
+    }
+
+    @CommandLine.Command(name = "fs", description = "Run Hadoop's shell on the cluster's files, as in `fs -- -ls /`.")
+    static final class FileShell extends Subcommand {
+        @Option(names = "--config", paramLabel = "FILE", description = "A real cluster's file, instead of --home.")
+        Path config;
+
+        @Parameters(
+                paramLabel = "WORD",
+                arity = "1..*",
+                description = "After --, the shell's command. -help lists them.")
+        String[] words;
+
+        @Override
+        void run(Console console) throws Exception {
+            if (connect != null || json) {
+                throw ClusterUsageException.of(
+                        "this command goes to a cluster's HDFS and prints what Hadoop's shell prints; give neither --connect nor --json");
+            }
+            var settings = HdfsSettings.ofTool(config == null ? local(home).spec() : ClusterFile.read(config));
+            int code = ToolRunner.run(settings, new FsShell(), words);
+            if (code < 0) {
+                throw ClusterUsageException.of(
+                        "Hadoop's shell does not take these words; `fs -- -help` lists its commands");
+            }
+            if (code > 0) {
+                throw new CodedException(ErrorCode.FAILED, "Hadoop's shell ended with " + code);
+            }
         }
     }
 

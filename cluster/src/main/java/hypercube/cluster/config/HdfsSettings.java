@@ -80,10 +80,19 @@ public final class HdfsSettings {
 
     /** Writes all that Hadoop's own tools need to reach a secure cluster's HDFS, from any computer. */
     public static void writeForTools(ClusterSpec spec, Path file) throws IOException {
+        forTools(spec).writeXml(file);
+    }
+
+    /** The same settings for a tool in this process, whether the cluster is secure or not. */
+    public static Configuration ofTool(ClusterSpec spec) {
+        return forTools(spec).addTo(new Configuration());
+    }
+
+    private static DaemonSettings forTools(ClusterSpec spec) {
         var settings = new DaemonSettings();
         nameTheNameNodes(spec, settings);
-        new HdfsSecurity(spec.secrets().orElseThrow()).addClientSettings(settings, spec);
-        settings.set("dfs.blocksize", BLOCK_SIZE).setAll(spec.hadoopSettings()).writeXml(file);
+        spec.secrets().ifPresent(secrets -> new HdfsSecurity(secrets).addClientSettings(settings, spec));
+        return settings.set("dfs.blocksize", BLOCK_SIZE).setAll(spec.hadoopSettings());
     }
 
     /** For a command that uses the store from beside a machine. */
