@@ -1,10 +1,12 @@
 """An analyst who keeps a shell open, and asks the watchlist query again and again with other constants."""
 
 import itertools
+import json
 import math
 import subprocess
 import threading
 import time
+from typing import Any
 
 import engine
 
@@ -35,9 +37,9 @@ class Analyst:
         """The seconds until the rows had come, or infinity if they never did."""
         if not self.shell:
             self.shell = self.system.open_shell()
-            self._ask(f"CALL pin({self.version})")
+            ask(self.shell, f"CALL pin({self.version})")
         start = time.monotonic()
-        if self._ask(self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")):
+        if ask(self.shell, self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")) is not None:
             return time.monotonic() - start
         self.leave()
         return math.inf
@@ -48,14 +50,19 @@ class Analyst:
             shell.kill()
             shell.wait()
 
-    def _ask(self, statement: str) -> bool:
-        shell = self.shell
-        assert shell and shell.stdin and shell.stdout
-        try:
-            shell.stdin.write(f"{statement};\n".encode())
-            return any(line.endswith(b"]\n") for line in shell.stdout)
-        except BrokenPipeError:
-            return False
+
+def ask(shell: Any, statement: str) -> Any:
+    """The rows with which an open shell answers, or None if it has ended."""
+    try:
+        shell.stdin.write(f"{statement};\n".encode())
+    except BrokenPipeError:
+        return None
+    answer = b""
+    for line in shell.stdout:
+        answer += line
+        if line.endswith(b"]\n"):
+            return json.loads(answer)
+    return None
 
 
 def describe(waits: list[float], failures: int) -> dict[str, float]:

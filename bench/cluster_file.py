@@ -16,5 +16,7 @@ class ClusterFile:
         scratch = self.entries.get("scratch")
         return (self.path.parent / scratch / machine).resolve() if scratch else self.data_folder(machine)
 
-    def namenode_web_port(self) -> int:
-        return int(self.entries.get("port.namenode-web", 9870))
+    def secrets_folder(self) -> Path | None:
+        """None for a cluster without security."""
+        is_secure = self.entries.get("secure") != "false"
+        return self.path.parent / self.entries.get("secrets", "secrets") if is_secure else None

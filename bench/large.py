@@ -1,31 +1,35 @@
 """One cold night on a running cluster, in steps that separate commands may take.
 
-The first 89 days are loaded, unless the cluster has them. The clock then covers day 90's append, the layout and the
-varied night. On a cluster that has day 90 too, it covers an append of no rows, whose new version needs a new layout.
+All days but the last are loaded, unless the cluster has them. The clock then covers the last day's append, the layout
+and the night. On a cluster that has that day too, it covers an append of no rows, which still makes a new version.
 
 It starts and stops nothing on other machines, and needs no DuckDB. Every step has a time limit, and the record in
 WORK/NAME is saved as it grows. `await` waits for the night's halfway point, and `conclude` checks the answers.
 """
 
 import argparse
+import re
+import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
+import cluster_files
 import engine
-import night_folder
 import sample
-import varied
-import webhdfs
-from analyst import Analyst
+import whole_answers
+from analyst import Analyst, ask
 from large_cluster import LargeCluster
 from large_data import LargeData
 from large_record import LargeRecord
+from large_tables import LARGE_WORKLOADS
+from workloads import WORKLOADS
 
 # In the order of a cold run, which waits for the cluster again once its nodes have been restarted.
 SCHEDULE = (
@@ -36,11 +40,15 @@ SCHEDULE = (
     ("night", 600),
     ("census", 20),
     ("sample", 90),
-    ("triangle", 130),
+    ("last", 130),
 )
-LIMIT_SECONDS = dict(SCHEDULE)
+LAST_STEPS = ("triangle", "recheck")
+LIMIT_SECONDS = dict(SCHEDULE[:-1]) | dict.fromkeys(LAST_STEPS, SCHEDULE[-1][1])
 LOADING_STEPS = ("generate", "load")
-STEPS = (*LOADING_STEPS, "night", "census", "sample", "triangle")
+COMMON_STEPS = (*LOADING_STEPS, "night", "census", "sample")
+STEPS = (*COMMON_STEPS, *LAST_STEPS)
+SECONDS_BETWEEN_COPIES = 30
+SECONDS_TO_FETCH = 20
 TRIANGLE_FIELDS = ("rows", "seconds", "cells", "estimated_rows", "shuffled_rows", "worker_rows_max", "worker_rows_mean")
 
 
@@ -52,6 +60,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--least-workers", type=int, metavar="N", help="begin once so many have an executor, not all")
     add("--steps", nargs="+", choices=STEPS, help="(default: all that this run has not done)")
     add("--load-only", dest="steps", action="store_const", const=LOADING_STEPS, help="stop before the night")
+    add("--workload", choices=LARGE_WORKLOADS, help="(default: varied)")
+    add("--whole", type=int, default=60, metavar="N", help="results to copy whole, and to recheck (default: 60)")
     add("--queries", type=int, help="(default: 2000)")
     add("--query-seed", type=int, help="another night over the same data (default: --seed)")
     add("--watchlist", action="store_true", help="time an analyst's queries beside the night")
@@ -73,7 +83,8 @@ def step_limit(text: str) -> tuple[str, float]:
 def usual_limit(step: str, next_step: str, spent_seconds: float) -> float:
     """A step's own seconds, and as many as the run is ahead of its schedule. `wait` is as far ahead as `next_step`."""
     steps = [name for name, _ in SCHEDULE]
-    due = sum(seconds for _, seconds in SCHEDULE[: steps.index(next_step) if step == "wait" else steps.index(step) + 1])
+    place = {name: steps.index("last" if name in LAST_STEPS else name) for name in LIMIT_SECONDS}
+    due = sum(seconds for _, seconds in SCHEDULE[: place[next_step] if step == "wait" else place[step] + 1])
     return max(LIMIT_SECONDS[step], due - spent_seconds)
 
 
@@ -82,7 +93,8 @@ def run(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     large = LargeRun(options)
     facts, failed = large.record.facts, []
-    undone = [step for step in STEPS if step not in facts["step_seconds"] or step in facts["failures"]]
+    usual_steps = (*COMMON_STEPS, LARGE_WORKLOADS[facts["workload"]].last_step)
+    undone = [step for step in usual_steps if step not in facts["step_seconds"] or step in facts["failures"]]
     steps = options.steps or [step for step in undone if step != "night" or "out" not in facts]
     if not steps:
         print(f"The run in {large.record.folder} has taken all its steps.")
@@ -109,6 +121,8 @@ class LargeRun:
         self.options = options
         self.cluster = LargeCluster(options.config, options.work / options.name, options.set)
         self.record = LargeRecord.open(options)
+        if options.watchlist and self.record.facts["workload"] != "varied":
+            sys.exit("The watchlist's query reads the tables of the varied night.")
         self.system, self.facts = self.cluster.system, self.record.facts
         self.data = LargeData(self.cluster, self.record)
         if options.note:
@@ -124,6 +138,7 @@ class LargeRun:
             "census": self.count_killed,
             "sample": self.draw_sample,
             "triangle": self.run_triangle,
+            "recheck": lambda: self.recheck(limit_seconds),
         }[step]
         with self.cluster.limited_to(limit_seconds):
             succeeded = self.record.step(step, work)
@@ -133,7 +148,7 @@ class LargeRun:
     def await_cluster(self) -> None:
         self.cluster.await_workers(self.options.least_workers)
         if "out" not in self.facts:
-            self.record.add(machines=self.cluster.machines, cores=self.cluster.cores)
+            self.record.add(machines=self.cluster.machines, cores=self.cluster.cores, secure=bool(self.cluster.trust))
 
     def run_night(self) -> None:
         self.data.require_loaded()
@@ -142,12 +157,12 @@ class LargeRun:
         self.record.add(
             cold=loaders and nodes.isdisjoint(loaders), settings=self.options.set + self.options.night_option
         )
-        out = f"{webhdfs.ROOT}/bench/night-{time.strftime('%Y%m%d-%H%M%S')}"
+        out = f"{cluster_files.ROOT}/bench/night-{time.strftime('%Y%m%d-%H%M%S')}"
         with tempfile.TemporaryDirectory() as queries:
-            night_folder.write(Path(queries), varied.draw(self.facts["queries"], self.facts["query_seed"]))
+            WORKLOADS[self.facts["workload"]].write(Path(queries), self.facts["queries"], self.facts["query_seed"])
             self.record.add(started_epoch_seconds=time.time())
             version = self.data.append_last_day()
-            self.record.add(append_seconds=self.clock(), out=out)
+            self.record.add(append_seconds=self.clock(), out=out, version=version)
             words = ("--out", out, "--version", version, *self.options.night_option)
             self.await_night(self.system.start("night", queries, *words), version)
 
@@ -157,30 +172,45 @@ class LargeRun:
     def await_night(self, process: Any, version: int) -> None:
         ended, night = threading.Event(), None
         with ThreadPoolExecutor() as beside:
-            following = beside.submit(self.follow, ended)
+            watchers = [beside.submit(self.follow, ended), beside.submit(self.keep_copying, ended)]
             asking = self.options.watchlist and beside.submit(Analyst(self.system, version).ask_until, ended)
             try:
                 night = self.system.finish(process)
             finally:
                 ended.set()
                 self.record.add(seconds=self.clock())
-                following.result()
+                for watcher in watchers:
+                    watcher.result()
                 if night := night or self.read_night():
                     self.record.add_night(night)
                 if asking:
                     self.record.add(watchlist_beside=asking.result())
 
     def follow(self, ended: threading.Event) -> None:
-        """Keeps the latest night.json and the night's progress, which are all that is left if the cluster is lost."""
+        """Keeps the night's progress, by which `await` knows its halfway point. A shell that ends is begun again."""
         with (self.record.folder / "progress.csv").open("w", buffering=1) as progress:
-            print("seconds,complete,failed", file=progress)
-            while not ended.wait(1):
-                if night := self.read_night():
-                    self.record.add_night(night)
-                    print(self.clock(), night["complete"], night["failed"], sep=",", file=progress)
-                    if 2 * night["complete"] >= self.facts["queries"] and "halfway_seconds" not in self.facts:
-                        self.record.add(halfway_seconds=self.clock())
-                        print(f"HALFWAY: {night['complete']} results are out after {self.clock()} s.")
+            print("seconds,complete", file=progress)
+            while not ended.wait(1) and not self.system.is_late():
+                with self.system.open_shell() as shell:
+                    while not ended.wait(1) and (nights := ask(shell, "CALL nights()")) is not None:
+                        for night in (night for night in nights if night["out"] == self.facts["out"]):
+                            self.note_progress(night["activity"], progress)
+                    shell.kill()
+
+    def note_progress(self, activity: str, progress: TextIO) -> None:
+        counted = re.match(r"([\d,]+) of [\d,]+ complete", activity)
+        complete = int(counted[1].replace(",", "")) if counted else 0
+        print(self.clock(), complete, sep=",", file=progress)
+        self.record.add(complete=complete)
+        if 2 * complete >= self.facts["queries"] and "halfway_seconds" not in self.facts:
+            self.record.add(halfway_seconds=self.clock())
+            print(f"HALFWAY: {complete} results are out after {self.clock()} s.")
+
+    def keep_copying(self, ended: threading.Event) -> None:
+        """Keeps a recent night.json, which is all that is left if the cluster is lost."""
+        while not ended.wait(SECONDS_BETWEEN_COPIES):
+            if night := self.read_night():
+                self.record.add_night(night)
 
     def read_night(self) -> Any:
         return self.cluster.files.read_json(f"{self.facts['out']}/night.json")
@@ -196,8 +226,37 @@ class LargeRun:
         rows = {query["name"]: query["result_rows"] for query in queries if query["status"] == "complete"}
         if not rows:
             sys.exit("The run has no complete result.")
-        digest = sample.draw(self.system, self.facts["out"], rows, self.record.folder / "sample")
-        self.record.add(results_digest=digest, results_bytes=self.cluster.files.size_bytes(self.facts["out"]))
+        out, whole = self.facts["out"], self.record.folder / "whole"
+        shutil.rmtree(whole, ignore_errors=True)
+        if analysts := whole_answers.choose_analysts(rows, self.options.whole):
+            self.cluster.files.fetch([f"{out}/{analyst}" for analyst in analysts], whole / "night")
+        self.record.add(results_bytes=self.cluster.files.size_bytes(out))
+        if self.facts["workload"] == "varied":
+            folder, files = self.record.folder / "sample", self.cluster.files
+            digest = sample.draw(self.system, out, rows, folder, fetch=lambda url, to: files.fetch([f"{url}/*"], to))
+            self.record.add(results_digest=digest)
+
+    def recheck(self, limit_seconds: float) -> None:
+        """Runs the queries of the copied results with the extension off, and keeps the answers that end in time."""
+        self.data.require_loaded()
+        whole, out = self.record.folder / "whole", f"{self.facts['out']}-recheck-{time.time_ns()}"
+        if not (names := whole_answers.results_in(whole / "night")):
+            sys.exit("The run has copied no result. Take the step sample.")
+        texts = whole_answers.texts_of(self.facts)
+        with tempfile.TemporaryDirectory() as queries:
+            for name in names:
+                Path(queries, name.parent).mkdir(exist_ok=True)
+                Path(queries, f"{name}.sql").write_text(texts[name])
+            night = self.system.start("night", queries, "--out", out, "--version", self.facts["version"], "--pairwise")
+            try:
+                night.communicate(timeout=limit_seconds - SECONDS_TO_FETCH)
+            except subprocess.TimeoutExpired:
+                self.system.run("night", queries, "--out", out, "--cancel")
+            finally:
+                night.kill()
+        shutil.rmtree(whole / "spark", ignore_errors=True)
+        self.cluster.files.fetch([f"{out}/analyst*"], whole / "spark")
+        self.record.add(rechecked=len(whole_answers.results_in(whole / "spark")))
 
     def run_triangle(self) -> None:
         self.data.require_loaded()

@@ -1,40 +1,46 @@
 """The running cluster of a large run, as its file and `cluster status` show it."""
 
 import contextlib
+import os
 import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from cluster_file import ClusterFile
+from cluster_files import ClusterFiles
 from engine import Engine
-from webhdfs import WebHdfs
 
 PROBLEMS_SHOWN = 10
 
 
 class LargeCluster:
-    """Its gateways, its files and its figures are known once `await_workers` has returned."""
+    """Its gateways and its figures are known once `await_workers` has returned."""
 
     def __init__(self, config: Path, work: Path, settings: list[str]) -> None:
         if not config.is_file():
             sys.exit(f"There is no cluster's file at {config}.")
         self.file = ClusterFile(config)
-        if self.file.entries.get("secure") != "false":
-            sys.exit(f"A large run uses HDFS without a password, so {config} must say `secure = false`.")
         if "scratch" not in self.file.entries:
             sys.exit(f"Give `scratch` a folder in {config}, on another disk than `data`: spills could fill that one.")
+        self.trust = ""
+        if secrets := self.file.secrets_folder():
+            if not (secrets / "operator.token").is_file():
+                sys.exit(f"A large run is an operator's, and {secrets} has no operator.token. See `cluster keys`.")
+            os.environ["HYPERCUBE_TOKEN"] = (secrets / "operator.token").read_text().strip()
+            self.trust = f"/;ca={secrets / 'gateway.crt'}"
         self.admin = Engine(["--config", config], work)
         self.system = Engine([], work, settings)
-        self.files = WebHdfs([])
+        self.files = ClusterFiles(["--config", config], work)
         self.nodes: set[str] = set()
         self.machines = self.cores = 0
         self.latest_load_key = ""
 
     @contextlib.contextmanager
     def limited_to(self, seconds: float) -> Iterator[None]:
-        with self.admin.limited_to(seconds), self.system.limited_to(seconds):
+        with self.admin.limited_to(seconds), self.system.limited_to(seconds), self.files.limited_to(seconds):
             yield
 
     def await_workers(self, least: int | None) -> None:
@@ -42,9 +48,8 @@ class LargeCluster:
         status = self._await_status(least)
         self.nodes = nodes_in(status)
         self.machines = len(machines_with("executor", status))
-        port = self.file.namenode_web_port()
-        self.files = WebHdfs([f"{process['address']}:{port}" for process in processes("namenode", status)])
-        self.system.place = ["--connect", "sc://" + ",".join(url.removeprefix("sc://") for url in status["gateways"])]
+        gateways = ",".join(urlsplit(url).netloc for url in status["gateways"])
+        self.system.place = ["--connect", f"sc://{gateways}{self.trust}"]
         gateway, *versions = self.system.shell(["CALL gateway()", "CALL versions()"])
         self.cores = gateway["cores"] * self.machines // gateway["machines"]
         if versions:

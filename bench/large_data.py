@@ -1,83 +1,77 @@
 """The tables of a large run, which the cluster generates and loads by itself."""
 
 import math
-import string
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import engine
-import webhdfs
+import cluster_files
 from large_cluster import LargeCluster
 from large_record import LargeRecord
-from workloads import NEWEST_TRANSFERS
+from large_tables import LargeTables, write_to
 
-GENERATOR = engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql"
 MOST_ROWS_PER_FILE = 4_000_000
+SHELLS = 5
 # A transfer takes 18 bytes with these options, and 29 with Spark's defaults, which the timed append reads.
 COMPACT = "OPTIONS (compression 'zstd', 'parquet.writer.version' 'v2')"
+WITHOUT_LAST_DAY, WITH_LAST_DAY = "without the last day", "with the last day"
 
 
 class LargeData:
     """Each step leaves alone what exists, and deletes what it has read, so the disks never hold the tables thrice.
 
-    The key of the cluster's latest load tells a later command which tables it holds, and for how many days.
+    The key of the cluster's latest load tells a later command which tables it holds, and whether with the last day.
     """
 
     def __init__(self, cluster: LargeCluster, record: LargeRecord) -> None:
         self.cluster, self.system, self.record = cluster, cluster.system, record
-        self.transfers, self.seed = record.facts["transfers"], record.facts["seed"]
-        self.label = f"{self.transfers}-{self.seed}"
-        self.url = f"{webhdfs.ROOT}/bench/data-{self.label}"
+        self.rows = record.facts["transfers"]
+        self.tables = LargeTables(record.facts["workload"], self.rows, record.facts["seed"], record.folder)
+        self.label = self.tables.label
+        self.url = f"{cluster_files.ROOT}/bench/data-{self.label}"
 
     def require_loaded(self) -> None:
         if not self._is_loaded():
             sys.exit(f"The cluster does not hold the tables {self.label}. Take the steps generate and load.")
 
     def generate(self) -> None:
-        """Writes the generator's views itself, since the command `generate` cannot keep day 90 apart."""
+        """Writes the generator's views itself, since the command `generate` cannot keep the last day apart."""
         if self._is_loaded():
             return
-        _, today = NEWEST_TRANSFERS
-        parts = {
-            "accounts": f"{COMPACT} SELECT * FROM accounts",
-            "devices": f"{COMPACT} SELECT * FROM devices",
-            "earlier": f"{COMPACT} SELECT * FROM transfers WHERE NOT {today}",
-            "today": f"SELECT * FROM transfers WHERE {today}",
-            "nothing": "SELECT * FROM transfers WHERE false",
-        }
-        files = self.cluster.cores * math.ceil(self.transfers / MOST_ROWS_PER_FILE / self.cluster.cores)
-        views = string.Template(GENERATOR.read_text()).substitute(rows=self.transfers, seed=self.seed)
-        writes = [
-            f"INSERT OVERWRITE DIRECTORY '{self.url}/{part}' USING parquet {rows}"
-            for part, rows in parts.items()
-            if not self.cluster.files.exists(f"{self.url}/{part}/_SUCCESS")
+        main, today = self.tables.main, self.tables.newest
+        parts = {table: f"{COMPACT} SELECT * FROM {table}" for table in self.tables.names}
+        parts[main] += f" WHERE NOT {today}"
+        parts |= {"today": f"SELECT * FROM {main} WHERE {today}", "nothing": f"SELECT * FROM {main} WHERE false"}
+        files = self.cluster.cores * math.ceil(self.rows / MOST_ROWS_PER_FILE / self.cluster.cores)
+        finished = self.cluster.files.finished_folders(self.url)
+        writes = [write_to(f"{self.url}/{part}", rows) for part, rows in parts.items() if part not in finished]
+        scripts = [
+            [*self.tables.statements(files), *writes[first::SHELLS]] for first in range(min(SHELLS, len(writes)))
         ]
-        settings = ["SET TIME ZONE 'UTC'", f"SET spark.sql.leafNodeDefaultParallelism = {files}"]
-        with ThreadPoolExecutor(len(parts)) as shells:
-            list(shells.map(self.system.shell, ([*settings, views.removesuffix(";\n"), write] for write in writes)))
+        with ThreadPoolExecutor(SHELLS) as shells:
+            list(shells.map(self.system.shell, scripts))
         self.record.add(generated_bytes=self.cluster.files.size_bytes(self.url))
 
     def load(self) -> None:
-        sources = {"transfers": "earlier", "accounts": "accounts", "devices": "devices"}
+        sources = {table: f"{self.url}/{table}" for table in self.tables.names}
         if not self._is_loaded():
-            self._load(89, *(f"{table}={self.url}/{source}" for table, source in sources.items()))
-        for source in sources.values():
-            self.cluster.files.delete(f"{self.url}/{source}")
+            self._load(WITHOUT_LAST_DAY, *(f"{table}={source}" for table, source in sources.items()))
+        self.cluster.files.delete(*sources.values())
         self.record.keep("loading-nodes", sorted(self.cluster.nodes))
-        self.record.add(store_bytes=self.cluster.files.size_bytes(f"{webhdfs.ROOT}/hypercube"))
+        self.record.add(store_bytes=self.cluster.files.size_bytes(f"{cluster_files.ROOT}/hypercube"))
 
     def append_last_day(self) -> int:
-        """Gives the new version. It gains no rows if the cluster has day 90 already."""
-        is_missing = self.cluster.latest_load_key.endswith(" 89 days")
+        """Gives the new version. It gains no rows if the cluster has the last day already."""
+        is_missing = self.cluster.latest_load_key.endswith(WITHOUT_LAST_DAY)
         self.record.add(day_appended=is_missing)
-        return self._load(90, "--append", f"transfers={self.url}/{'today' if is_missing else 'nothing'}")
+        source = f"{self.url}/{'today' if is_missing else 'nothing'}"
+        return self._load(WITH_LAST_DAY, "--append", f"{self.tables.main}={source}")
 
     def _is_loaded(self) -> bool:
         return self.cluster.latest_load_key.startswith(f"{self.label} ")
 
-    def _load(self, days: int, *words: str) -> int:
-        key = f"{self.label} {time.time_ns()} {days} days"
+    def _load(self, days: str, *words: str) -> int:
+        key = f"{self.label} {time.time_ns()} {days}"
         version = int(self.system.run("load", "--key", key, *words)["version"])
         self.cluster.latest_load_key = key
         return version

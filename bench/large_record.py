@@ -11,11 +11,12 @@ from pathlib import Path
 from typing import Any
 
 import usage
+import whole_answers
 
 RESULTS = Path(__file__).resolve().parent / "results"
 FILE = "record.json"
 UNFINISHED = "It has not ended."
-USUAL_TERMS: dict[str, Any] = {"transfers": 6_000_000, "queries": 2000, "seed": 1}
+USUAL_TERMS: dict[str, Any] = {"workload": "varied", "transfers": 6_000_000, "queries": 2000, "seed": 1}
 NIGHT_FIELDS = (
     "busy_fraction",
     "completion_seconds_median",
@@ -27,6 +28,11 @@ NIGHT_FIELDS = (
     "network_bytes",
     "seconds",
     "failed",
+    "first_result_seconds",
+    "layout_seconds",
+    "layout_rows",
+    "spark_tasks",
+    "gateway_cpu_seconds",
 )
 
 
@@ -117,6 +123,8 @@ class LargeRecord:
             self.step("usage", lambda: self._add_usage(options.usage))
         if not options.no_check and (self.folder / "sample" / "results.json").exists():
             self.step("check", lambda: self._check(options))
+        if not options.no_check and (self.folder / "whole" / "night").exists():
+            self.step("check whole", lambda: self._check_whole(options))
         options.results.mkdir(parents=True, exist_ok=True)
         self._save(options.results / f"{self.facts['name']}.json")
         print(json.dumps(self.facts, indent=2))
@@ -136,6 +144,13 @@ class LargeRecord:
         if verdict["wrong"]:
             sys.exit(f"{len(verdict['wrong'])} answers are wrong.")
 
+    def _check_whole(self, options: argparse.Namespace) -> None:
+        folder = self.folder / "whole"
+        verdict = whole_answers.check(folder, self.facts, options.duckdb_answers, options.work, options.duckdb_memory)
+        self.add(whole_answers=verdict, answers_checked=max(self.facts["answers_checked"], verdict["checked"]))
+        if verdict["wrong"]:
+            sys.exit(f"{len(verdict['wrong'])} whole answers are wrong.")
+
     def _save(self, file: Path) -> None:
         replace_file(file, json.dumps(self.facts, indent=2) + "\n")
 
@@ -153,6 +168,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--results", type=Path, default=RESULTS, metavar="DIR", help="gets the record, as NAME.json")
     parser.add_argument(
         "--neighbourhoods", type=int, default=200, metavar="N", help="queries to answer in full for some accounts"
+    )
+    parser.add_argument(
+        "--duckdb-answers", type=int, default=0, metavar="N", help="generate the tables here, and check N whole answers"
     )
 
 

@@ -9,7 +9,10 @@ import json
 import math
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
+from urllib.parse import urlsplit
+from urllib.request import url2pathname
 
 from engine import Engine
 
@@ -25,6 +28,7 @@ COLUMNS = dict.fromkeys([*HOPS, "src", "dst", "hits", "rings"], "BIGINT") | {
 }
 # The same text in Spark and in DuckDB. Both leave a NULL out of concat_ws.
 ROW_HASH = f"substr(md5(concat_ws(' ', {', '.join(HOPS)}, src, amount)), 1, 10)"
+READ_FILES = "SET spark.sql.runSQLOnFiles = true"  # On a secure cluster, only an operator may say so.
 ALL_PLANTED = f"greatest({', '.join(f'{hop} % 10000' for hop in HOPS)}) < 20"
 
 
@@ -34,8 +38,20 @@ def bound(result_rows: int, rows_each: int) -> int:
     return FIRST_ACCOUNT + (ACCOUNT_RANGE >> halvings)
 
 
-def draw(system: Engine, out: str, result_rows: dict[str, int], folder: Path, rows_each: int = ROWS_EACH) -> str:
+def copy_local(url: str, folder: Path) -> None:
+    shutil.copytree(url2pathname(urlsplit(url).path), folder)
+
+
+def draw(
+    system: Engine,
+    out: str,
+    result_rows: dict[str, int],
+    folder: Path,
+    rows_each: int = ROWS_EACH,
+    fetch: Callable[[str, Path], object] = copy_local,
+) -> str:
     """Samples the night at the URL `out`. `result_rows` has the rows that each complete query reported, by its name.
+    `fetch` copies a folder from beside `out` to this machine.
 
     Gives a digest of all their rows, which any other run of the same night over the same data must have too.
     """
@@ -45,13 +61,18 @@ def draw(system: Engine, out: str, result_rows: dict[str, int], folder: Path, ro
     for name, count in result_rows.items():
         names_by_bound.setdefault(bound(count, rows_each), []).append(f"'{name}'")
     bounds = " ".join(f"WHEN name IN ({', '.join(names)}) THEN {limit}" for limit, names in names_by_bound.items())
-    rows = f"SELECT * FROM results WHERE coalesce(src, 0) < CASE {bounds} END".replace("'", "\\'")
+    rows = f"SELECT /*+ REPARTITION(1) */ * FROM results WHERE coalesce(src, 0) < CASE {bounds} END"
+    rows = rows.replace("'", "\\'")
+    # A secure gateway has no input_file_name(), and a view with a schema of its own would hide _metadata.
+    files = f"parquet.`{out}/analyst-*/[0-9]-*` WITH (mergeSchema = true)"
+    present = {column.get("col_name") for column in system.shell([READ_FILES, f"DESCRIBE QUERY SELECT * FROM {files}"])}
+    columns = ", ".join(f"CAST({name if name in present else 'NULL'} AS {COLUMNS[name]}) AS {name}" for name in COLUMNS)
     answers = system.shell(
         [
-            f"""CREATE TEMPORARY VIEW files ({", ".join(f"{name} {kind}" for name, kind in COLUMNS.items())})
-            USING parquet OPTIONS (path '{out}/analyst-*/[0-9]-*')""",
-            """CREATE TEMPORARY VIEW results AS
-            SELECT substring_index(substring_index(input_file_name(), '/', -3), '/', 2) AS name, * FROM files""",
+            READ_FILES,
+            f"""CREATE TEMPORARY VIEW results AS
+            SELECT substring_index(substring_index(_metadata.file_path, '/', -3), '/', 2) AS name, {columns}
+            FROM {files}""",
             f"""SELECT name, count(*) AS rows, count_if({ALL_PLANTED}) AS planted_rows,
             sum(if({ALL_PLANTED}, CAST(conv({ROW_HASH}, 16, 10) AS DECIMAL(20)), 0)) AS planted_digest,
             sum(CAST(xxhash64(*) AS DECIMAL(20))) AS digest
@@ -59,7 +80,7 @@ def draw(system: Engine, out: str, result_rows: dict[str, int], folder: Path, ro
             f"CALL run('{rows}', out => '{drawn}')",
         ]
     )
-    system.run("query", f"SELECT /*+ REPARTITION(1) */ * FROM parquet.`{drawn}`", "--out", folder / "rows")
+    fetch(drawn, folder / "rows")
     found = {answer.pop("name"): answer for answer in answers if "planted_digest" in answer}
     nothing = {"rows": 0, "planted_rows": 0, "planted_digest": 0, "digest": 0}
     results = {

@@ -19,9 +19,10 @@ def bench(*words):
     return subprocess.run([sys.executable, engine.ROOT / "bench/run", *map(str, words)], capture_output=True, text=True)
 
 
-def test_steps_that_use_all_their_time_take_22_minutes():
+@pytest.mark.parametrize("last_step", large.LAST_STEPS)
+def test_steps_that_use_all_their_time_take_22_minutes(last_step):
     spent = 0
-    for steps in (large.LOADING_STEPS, large.STEPS[len(large.LOADING_STEPS) :]):
+    for steps in (large.LOADING_STEPS, (*large.COMMON_STEPS[len(large.LOADING_STEPS) :], last_step)):
         for step in ("wait", *steps):
             spent += large.usual_limit(step, steps[0], spent)
     assert spent == 22 * 60
@@ -36,7 +37,7 @@ def test_the_night_gets_what_loading_left_over_but_not_the_time_of_later_steps()
     ("text", "words", "complaint"),
     [
         (GOOD_FILE.replace("scratch = scratch", ""), [], "Give `scratch` a folder"),
-        (GOOD_FILE.replace("secure = false", ""), [], "secure = false"),
+        (GOOD_FILE.replace("secure = false", ""), [], "has no operator.token"),
         (GOOD_FILE, ["--limit", "nigth=5"], "must give positive seconds"),
     ],
 )

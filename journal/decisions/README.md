@@ -27,6 +27,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The local join](kernel.md)
 - [Expressions as kernels over words](kernels.md)
 - [Running, and checking, a night that is too large to repeat](large-runs.md)
+- [A large run that is secure, and one of other SQL](large-runs-of-other-sql.md)
 - [Sides that are too large to copy, and stages that are too large to lay out](large-sides.md)
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
 - [Layered SQL](layered-sql.md)

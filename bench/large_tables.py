@@ -1,0 +1,77 @@
+"""The nights that a large run knows, and the Spark SQL from which a cluster makes their tables."""
+
+import shutil
+import string
+from dataclasses import dataclass
+from pathlib import Path
+
+import engine
+from workloads import FOLDER, WORKLOADS
+
+SECURITIES_TABLES = (
+    "trades deliveries calls firms investors portfolios instruments closing_prices announcements insiders referrals"
+)
+FOR_A_MILLION_TRADES = {
+    "delivery": 300_000,
+    "call": 200_000,
+    "portfolio": 40_000,
+    "investor": 25_000,
+    "referral": 3_000,
+    "adviser": 2_000,
+    "announcement": 2_000,
+    "insider": 1_500,
+    "instrument": 1_000,
+}
+
+
+@dataclass(frozen=True)
+class LargeWorkload:
+    """`script` defines a view for each table. `last_step` follows the night and its sample."""
+
+    script: Path
+    tables: tuple[str, ...]
+    last_step: str
+
+
+LARGE_WORKLOADS = {
+    "varied": LargeWorkload(
+        engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql",
+        ("transfers", "accounts", "devices"),
+        "triangle",
+    ),
+    "securities": LargeWorkload(FOLDER / "securities-cluster.sql", tuple(SECURITIES_TABLES.split()), "recheck"),
+}
+
+
+class LargeTables:
+    """One workload's tables at one size. They have the same rows on any cluster and in the embedded engine."""
+
+    def __init__(self, workload: str, rows: int, seed: int, work: Path) -> None:
+        newest_day = WORKLOADS[workload].newest_day
+        assert newest_day
+        self.main, self.newest = newest_day
+        self.names, self.work = LARGE_WORKLOADS[workload].tables, work
+        self.label = f"large-{workload}-{rows}-{seed}"
+        script = string.Template(LARGE_WORKLOADS[workload].script.read_text())
+        counts = {f"{name}_count": max(64, rows * count // 10**6) for name, count in FOR_A_MILLION_TRADES.items()}
+        self.views = script.substitute(counts, rows=rows, seed=seed)
+
+    def statements(self, files: int) -> list[str]:
+        """Gives a session the views, each in so many partitions."""
+        settings = ["SET TIME ZONE 'UTC'", f"SET spark.sql.leafNodeDefaultParallelism = {files}"]
+        return [*settings, self.views.removesuffix(";\n")]
+
+    def local(self) -> Path:
+        """The folder on this machine that holds a folder of Parquet files for each table, for DuckDB to read."""
+        folder, unfinished = self.work / f"data-{self.label}", self.work / f"unfinished-{self.label}"
+        if not folder.exists():
+            shutil.rmtree(unfinished, ignore_errors=True)
+            writes = [write_to((unfinished / name).resolve().as_uri(), f"SELECT * FROM {name}") for name in self.names]
+            generator = engine.Engine(["--home", self.work / "generator"], self.work)
+            generator.shell([*self.statements(engine.cores()), *writes])
+            unfinished.rename(folder)
+        return folder
+
+
+def write_to(url: str, rows: str) -> str:
+    return f"INSERT OVERWRITE DIRECTORY '{url}' USING parquet {rows}"
