@@ -93,8 +93,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
     /** Reads a little of each file. If several are bad, the first in the listing's order is reported. */
     <T> List<T> readEach(IOFunction<FileStatus, T> reader) {
         try {
-            int atOnce = isLocal(system) ? Runtime.getRuntime().availableProcessors() : REMOTE_FILES_AT_ONCE;
-            return ParallelIo.map(files, atOnce, file -> {
+            return ParallelIo.map(files, readsAtOnce(), file -> {
                 try {
                     return reader.apply(file);
                 } catch (IOException failure) {
@@ -104,6 +103,10 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         } catch (IOException interrupted) {
             throw new UncheckedIOException(interrupted);
         }
+    }
+
+    int readsAtOnce() {
+        return isLocal(system) ? Runtime.getRuntime().availableProcessors() : REMOTE_FILES_AT_ONCE;
     }
 
     private static FileListing list(String location, FileSystem system, Path path) throws IOException {
@@ -135,6 +138,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         if (isLocal(system)) {
             LocalFolderReader.requireEachReadableOnce(listing);
         }
+        TableFormatLogs.requireNoneAbove(listing);
         return listing;
     }
 
@@ -193,8 +197,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         }
     }
 
-    private static List<FileStatus> entries(FileSystem system, Path folder, Predicate<String> wanted)
-            throws IOException {
+    static List<FileStatus> entries(FileSystem system, Path folder, Predicate<String> wanted) throws IOException {
         if (isLocal(system)) {
             return LocalFolderReader.entries(system, folder, wanted);
         }
@@ -210,7 +213,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
                 .replaceFirst("^/", "");
     }
 
-    private static boolean isLocal(FileSystem system) {
+    static boolean isLocal(FileSystem system) {
         return system.getUri().getScheme().equals("file");
     }
 

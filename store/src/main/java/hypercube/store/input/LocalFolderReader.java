@@ -67,6 +67,12 @@ final class LocalFolderReader {
         }
     }
 
+    /** Where the file is once all links have been followed. */
+    static org.apache.hadoop.fs.Path targetOf(FileStatus file) throws IOException {
+        return new org.apache.hadoop.fs.Path(
+                "file", null, onDisk(file.getPath()).toRealPath().toString());
+    }
+
     private static void requireUsable(Path entry) throws IOException {
         if (!survivesAsText(entry)) {
             throw new CodedException(
