@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.error.CodedException;
 import hypercube.store.input.CsvOptions;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +98,11 @@ class CsvExactRowsTest {
     @CsvSource(delimiter = '!', textBlock = """
             name,city~Ada,Rome                                ! [Ada,Rome]
             First Name,City~Ada,Rome                          ! [Ada,Rome]
+            who,paid~ben,3.25                                 ! [ben,3.25]
+            account_id,holder~A17,ada~B22,ben                 ! [A17,ada] [B22,ben]
+            c1,c2~1,2                                         ! [1,2]
+            who,q1~ada,9.50                                   ! [ada,9.50]
+            ,name~0,ada                                       ! [0,ada]
             Country,2025,2026~Peru,1,2                        ! [Peru,1,2]
             count,25%~1,2                                     ! [1,2]
             ,0,1~0,5,6                                        ! [0,5,6]
@@ -114,12 +118,9 @@ class CsvExactRowsTest {
             id,memo~1,"a~b"~2,"c~d, e"                        ! [1,a~b] [2,c~d, e]
             id,path~1,"\\\\host\\a, b"                        ! [1,\\\\host\\a, b]
             id;x~1;100,00+~2;25,50-                           ! [1,100.00] [2,-25.50]
-            x~text                                            ! [text]
-            kind~text~image                                   ! [image] [text]
             memo,x,fee~a,1.00,0.50~a,-1.00,-0.50~Lump sum,5.00,0.00 ! [Lump sum,5.00,0.00] [a,-1.00,-0.50] [a,1.00,0.50]
             Report,Transfers~Account,12345678~~a,b,c,d~1,2,3,4 ! [1,2,3,4]
             Report,X~Start,2026-01-01~End,2026-01-31~~a,b,c,d~1,2,3,4~5,6,7,8 ! [1,2,3,4] [5,6,7,8]
-            c1,c2~A7,B2~C3,D4                                 ! [A7,B2] [C3,D4]
             a,x~b,1.25~c,2.50~d,3.75                          ! [b,1.25] [c,2.50] [d,3.75]
             a,x~b,1000.00~c,3000.00~d,2000.00                 ! [b,1000.00] [c,3000.00] [d,2000.00]
             a,x~b,987654321.99~c,987654321.99~d,987654321.99  ! [b,987654321.99] [c,987654321.99] [d,987654321.99]
@@ -403,10 +404,20 @@ class CsvExactRowsTest {
         return root;
     }
 
-    @Test
-    @KnownIssue(name = "csv-total-like-a-row", failsWith = MISREAD)
-    void aRoundTotalOfTwoRowsWithAnUnknownLabelIsNoRow() {
-        assertExactOrRefused("[a,10] [b,20]", "payee,amount~a,10~b,20~Razem,30");
+    /** Each last line may be a summary, or a payment to a firm named Razem. See journal/decisions/csv-summary-rows.md. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            payee,amount~a,10~b,20~Razem,30       ! [Razem,30] [a,10] [b,20]       ! [a,10] [b,20]
+            payee,amount~a,10~b,20~Razem,15       ! [Razem,15] [a,10] [b,20]       ! [a,10] [b,20]
+            payee,amount~a,8.5~b,130.5~Razem,49.2 ! [Razem,49.2] [a,8.5] [b,130.5] ! [a,8.5] [b,130.5]
+            """)
+    void aLineThatIsAValidPaymentIsSavedUnlessAnOptionLeavesItOut(String lines, String all, String withoutLast) {
+        load(REPLACE, Map.of(), lines);
+        assertEquals(all, rows());
+        load(REPLACE, Map.of("footer", "1"), lines);
+        assertEquals(withoutLast, rows());
+        load(REPLACE, Map.of("skip", "Razem"), lines);
+        assertEquals(withoutLast, rows());
     }
 
     @Test
@@ -419,24 +430,48 @@ class CsvExactRowsTest {
         assertEquals("[AED,8.5] [AFN,130.5] [ALL,49.2]", rows());
     }
 
-    @Test
-    @KnownIssue(name = "csv-summary-of-other-rows", failsWith = MISREAD)
-    void aMeanOfRowsThatTheFileLacksIsNoRow() {
-        assertExactOrRefused("[a,8.5] [b,130.5]", "payee,amount~a,8.5~b,130.5~Razem,49.2");
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            ada,rome~ben,oslo~cleo,bern       ! 3
+            left,right~up,down~hot,cold       ! 3
+            ada,rome                          ! 1
+            ada~ben~cleo                      ! 3
+            东京,大阪~北京,上海               ! 2
+            ada,customer~ben,staff            ! 2
+            ada,user,email~ben,admin,post     ! 2
+            user,owner~payer,customer~ada,ben ! 3
+            ada,wrong number~ben,no answer    ! 2
+            cash,ada~A17,ben~B22,cleo         ! 3
+            A17,rome~4711,oslo~4712,bern      ! 3
+            A17~4711~4712                     ! 3
+            ,ada~1,ben~2,cleo                 ! 3
+            customer,2000~staff,150           ! 2
+            ada,2025,2026~ben,1,2             ! 2
+            c1,c2~A7,B2~C3,D4                 ! 3
+            x~text                            ! 2
+            kind~text~image                   ! 3
+            """)
+    void aFirstLineWithoutProofIsRefusedUntilTheOptionSaysWhatItIs(String lines, long records) {
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of(), lines));
+        assertEquals(records, load(REPLACE, Map.of("header", "0"), lines).rows());
+        assertEquals(records - 1, load(REPLACE, Map.of("header", "1"), lines).rows());
     }
 
     @Test
-    @KnownIssue(name = "csv-text-row-taken-for-header", failsWith = MISREAD)
-    void aFirstRowOfLowerCaseWordsIsNoHeader() {
-        assertExactOrRefused("[ada,rome] [ben,oslo] [cleo,bern]", "ada,rome~ben,oslo~cleo,bern");
+    void aTextThatMeansNullIsNoName() {
+        String lines = "ada,pending~ben,3.25~cleo,8.00";
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of("nulls", "pending"), lines));
+        load(REPLACE, Map.of("nulls", "pending", "header", "0"), lines);
+        assertEquals("[ada,null] [ben,3.25] [cleo,8.00]", rows());
     }
 
     @Test
-    void onlyAnOptionTellsSuchARowFromUnusualNames() {
-        load(REPLACE, Map.of(), "left,right~up,down~hot,cold");
-        assertEquals("[hot,cold] [up,down]", rows());
-        load(REPLACE, Map.of("header", "0"), "left,right~up,down~hot,cold");
-        assertEquals("[hot,cold] [left,right] [up,down]", rows());
+    void theTableOrAnotherFileProvesUnusualNames() {
+        load(REPLACE, Map.of(), "fruit,kilos~fig,", "fruit,kilos~plum,2");
+        load(APPEND, Map.of(), "fruit,kilos~pear,");
+        assertEquals("[fig,null] [pear,null] [plum,2]", rows());
+        assertFails(
+                MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of(), "ada,rome~ben,oslo", "ada,rome~eve,bern"));
     }
 
     @Test

@@ -110,7 +110,7 @@ class VersionsTest {
     @Test
     void appendsReplacesAndCarriesOver() {
         LoadVersion appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
-        it.replace("b=" + it.csv("y\nnew\n"));
+        it.replace("b=" + it.csv("name\nnew\n"));
         assertEquals(3, appended.tables().get("a").rows());
         assertEquals(List.of(1L, 2L, 3L), it.numbers());
         assertEquals(List.of("[1,new]", "[2,new]", "[3,new]"), it.rows("SELECT * FROM A, b"));
@@ -156,7 +156,7 @@ class VersionsTest {
         try (VersionPin first = it.store().pin(1)) {
             assertEquals(List.of("[1,1]"), VersionCatalog.reading(first, () -> it.rows("SELECT * FROM a, b")));
         }
-        it.replace("a=" + it.csv("x\ntext\n"));
+        it.replace("a=" + it.csv("x\n2026-01-30\n"));
         assertFails(
                 ErrorCode.TABLE_CHANGED, "In version 3, a", () -> early.limit(1).collectAsList());
     }

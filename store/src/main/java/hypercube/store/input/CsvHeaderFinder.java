@@ -223,7 +223,7 @@ final class CsvHeaderFinder {
         }
         boolean mostlyUsual = 2 * evidence.usualNames(line) > filled;
         return isNext
-                ? mostlyUsual && evidence.usualNames(top) == 0 && !evidence.isKnown(top) && !isAllInLowerCase(index - 1)
+                ? mostlyUsual && evidence.usualNames(top) == 0 && !evidence.isKnown(top)
                 : filled > 1 && (mostlyUsual || evidence.hasWordAboveValues(line, below(index)));
     }
 
@@ -232,14 +232,6 @@ final class CsvHeaderFinder {
         return line.filled().size() == names.filled().size()
                 && line.filled().stream().allMatch(text -> text.matches("-+"))
                 && line.filled().stream().anyMatch(text -> text.length() > 2);
-    }
-
-    /** As with {@code kind} above {@code text} and {@code image}, where no line stands out as a title or as names. */
-    private boolean isAllInLowerCase(int from) {
-        return lines.stream()
-                .skip(from)
-                .flatMap(line -> line.filled().stream())
-                .allMatch(text -> text.matches("[\\p{Ll}_]+"));
     }
 
     private CodedException unclearTitle(int candidate) {

@@ -63,7 +63,7 @@ record CsvInput(Dataset<Row> rows, long surveyedRows) {
         return new CsvInput(spark.createDataFrame(rows, plan.schema()), plan.rows());
     }
 
-    /** A file without rows cannot show that its line is a header, so it is judged by the names that the others have. */
+    /** A file that cannot prove its own header, as one without rows cannot, is judged by the names that the others have. */
     private static List<CsvTask> tasksOf(
             JavaSparkContext context,
             List<CsvFile> files,

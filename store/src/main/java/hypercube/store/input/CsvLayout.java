@@ -72,22 +72,25 @@ record CsvLayout(
         }
     }
 
-    /** Like {@link #tasksOf}, but none for a file of one doubtful line, which other files may show to be a header. */
+    /** Like {@link #tasksOf}, but none for a file whose first line only the other files can show to be a header. */
     static List<CsvTask> tasksUnlessInDoubt(
             CsvFile file, Set<String> knownNames, Configuration hadoop, Consumer<String> notes) {
         try {
             return tasksOf(file, knownNames, hadoop, notes);
         } catch (CodedException refusal) {
-            if (refusal.code() == ErrorCode.MALFORMED_CSV && hasOneLine(file, hadoop)) {
+            if (refusal.code() == ErrorCode.MALFORMED_CSV && startsWithUnprovenLine(file, knownNames, hadoop)) {
                 return List.of();
             }
             throw refusal;
         }
     }
 
-    private static boolean hasOneLine(CsvFile file, Configuration hadoop) {
+    private static boolean startsWithUnprovenLine(CsvFile file, Set<String> knownNames, Configuration hadoop) {
         try {
-            return CsvSample.of(file, file.head(hadoop)).lines().size() == 1;
+            List<CsvLine> lines = CsvSample.of(file, file.head(hadoop)).lines();
+            return !lines.isEmpty()
+                    && !new CsvNameEvidence(file.options(), knownNames)
+                            .isHeader(lines.get(0), lines.subList(1, lines.size()));
         } catch (IOException failure) {
             throw ReadErrorClassifier.file(file.path(), failure);
         }

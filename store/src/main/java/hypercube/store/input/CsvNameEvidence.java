@@ -1,6 +1,5 @@
 package hypercube.store.input;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -20,45 +19,57 @@ final class CsvNameEvidence {
             + "|target|text|title|to|url|user|value|word|betrag|konto|kunde|land|ort|stadt|nom|pays|ville|nombre|ciudad)"
             + "s?[ _]?\\d?");
 
-    private static final int SHORTEST_CODE = 6;
-
     private final Set<String> knownNames;
     private final boolean namesGiven;
+    private final List<String> nulls;
     private final List<CsvNotation> notations;
 
     /** @param knownNames the {@link InputSchema#key} of each column that the table or the options name */
     CsvNameEvidence(CsvOptions options, Set<String> knownNames) {
         this.knownNames = knownNames;
         this.namesGiven = options.columns().isPresent();
+        this.nulls = options.nulls();
         this.notations = CsvNotation.allowedBy(options);
     }
 
-    /** Whether the line differs from those below it as a header does. */
+    /**
+     * Whether there is proof that the line is no row: its names are known, or it has a field that its column could not hold,
+     * or every field is a usual name. How a word is spelled proves nothing, since any word can be data.
+     */
     boolean isHeader(CsvLine line, List<CsvLine> below) {
         if (isKnown(line)) {
             return true;
         }
-        boolean aboveValues = hasNameAboveValues(line, below);
         List<Integer> values =
                 columns(line, at -> isRowsValue(line, at, below)).boxed().toList();
         if (!values.isEmpty()) {
             return areNumberedNames(line, values, below);
         } else if (!below.isEmpty() && any(line, at -> differOnlyInDigits(line, below.get(0), at))) {
-            return aboveValues && usualNames(line) > 0;
-        } else if (aboveValues || any(line, at -> isDateAboveNumbers(line, at, below))) {
-            return true;
-        } else if (any(
-                line, at -> below.stream().anyMatch(row -> line.stripped(at).equals(row.stripped(at))))) {
-            return false;
-        } else if (usualNames(line) > 0) {
-            return true;
+            return any(line, at -> cannotBeInColumn(line, at, below)) && usualNames(line) > 0;
         }
-        Set<String> texts = new HashSet<>();
-        below.forEach(row -> texts.addAll(row.filled()));
-        return line.filled().stream().noneMatch(texts::contains)
-                && !any(line, at -> isCodeLikeThoseBelow(line.stripped(at), at, below))
-                && (any(line, at -> isWordAboveCodes(line, at, below))
-                        || (!namesGiven && line.filled().stream().allMatch(CsvNameEvidence::isInLowerCase)));
+        return any(line, at -> cannotBeInColumn(line, at, below) || isDateAboveNumbers(line, at, below))
+                || (line.filled().size() > 1 && hasOnlyNamesAboveValues(line, below))
+                || (!any(line, at -> comesAgain(line, at, below))
+                        && (any(line, at -> isUsualNameAboveCodes(line, at, below))
+                                || (hasOnlyUsualNames(line) && below.stream().noneMatch(this::hasOnlyUsualNames))));
+    }
+
+    /** A word among numbers or dates would be refused in a row. An identifier such as A17 among whole numbers would not. */
+    private boolean cannotBeInColumn(CsvLine line, int at, List<CsvLine> below) {
+        String text = line.stripped(at);
+        return isNameAboveValues(line, at, below)
+                && (!hasDigits(text)
+                        || isUsualName(text)
+                        || isMostly(other -> isValue(other) && !StringUtils.isNumeric(other), at, below));
+    }
+
+    private boolean hasOnlyUsualNames(CsvLine line) {
+        return !line.filled().isEmpty()
+                && line.filled().stream().allMatch(text -> isUsualName(text) && !nulls.contains(text));
+    }
+
+    private static boolean comesAgain(CsvLine line, int at, List<CsvLine> below) {
+        return below.stream().anyMatch(row -> line.stripped(at).equals(row.stripped(at)));
     }
 
     /** Whether the table or the options have all of its names. */
@@ -111,14 +122,6 @@ final class CsvNameEvidence {
         return isValue(text) && (CsvLookalikes.hasUnit(text) || isReadBy(CsvNumberNotation.class, text));
     }
 
-    /** Programs write names so, and people seldom write data so. */
-    static boolean isInLowerCase(String text) {
-        return !Character.isUpperCase(text.charAt(0))
-                && !Character.isDigit(text.charAt(0))
-                && !text.contains("@")
-                && !CsvValue.meansMissing(text);
-    }
-
     /** As in {@code country,2025,2026}, {@code id,1,2} and pandas' {@code ,0,1}. */
     private boolean areNumberedNames(CsvLine line, List<Integer> values, List<CsvLine> below) {
         List<String> texts = values.stream().map(line::stripped).toList();
@@ -133,7 +136,10 @@ final class CsvNameEvidence {
                 && texts.get(0).equals("0")
                 && !below.isEmpty()
                 && below.get(0).stripped(0).equals("0");
-        return (areYears && (usualNames(line) > 0 || (counted && texts.size() > 1)))
+        return (areYears
+                        && counted
+                        && texts.size() > 1
+                        && usualNames(line) + texts.size() == line.filled().size())
                 || (counted && indexed)
                 || any(line, at -> isUsualName(line.stripped(at)) && isNameAboveValues(line, at, below));
     }
@@ -142,6 +148,8 @@ final class CsvNameEvidence {
     private boolean isNameAboveValues(CsvLine line, int at, List<CsvLine> below) {
         String text = line.stripped(at);
         return !CsvValue.meansMissing(text)
+                && !nulls.contains(text)
+                && !comesAgain(line, at, below)
                 && !isValue(text)
                 && !(namesGiven && hasDigits(text))
                 && isMostly(this::isValue, at, below);
@@ -165,27 +173,11 @@ final class CsvNameEvidence {
                 && isMostly(text -> isNumber(text) && !isReadBy(CsvDateNotation.class, text), at, below);
     }
 
-    private static boolean isWordAboveCodes(CsvLine line, int at, List<CsvLine> below) {
-        return !hasDigits(line.stripped(at))
-                && below.size() > 1
+    private static boolean isUsualNameAboveCodes(CsvLine line, int at, List<CsvLine> below) {
+        return isUsualName(line.stripped(at))
+                && !hasDigits(line.stripped(at))
+                && !below.isEmpty()
                 && below.stream().allMatch(row -> hasDigits(row.stripped(at)));
-    }
-
-    /** Generated identifiers have one shape, as UUIDs and hashes do, or one prefix, such as {@code cus_}. */
-    private static boolean isCodeLikeThoseBelow(String text, int at, List<CsvLine> below) {
-        String shape = shapeOf(text);
-        String prefix = text.substring(0, StringUtils.indexOfAnyBut(shape, "0") + 1);
-        return text.length() >= SHORTEST_CODE
-                && !text.matches("[\\p{Ll}_ ]+")
-                && isMostly(
-                        other -> (!prefix.isEmpty() && other.startsWith(prefix))
-                                || (hasDigits(text) && hasDigits(other) && shape.equals(shapeOf(other))),
-                        at,
-                        below);
-    }
-
-    private static String shapeOf(String text) {
-        return text.replaceAll("[\\p{L}\\d]", "0");
     }
 
     private boolean isReadBy(Class<? extends CsvNotation> kind, String text) {
