@@ -65,7 +65,7 @@ final class SinceQueries {
                 ? "%s"
                 : pick(
                         "SELECT count(*), sum(amount) FROM (%s) q",
-                        "SELECT tag, count(*), max(amount) FROM (%s) q GROUP BY tag HAVING count(*) > 1",
+                        "SELECT tag, count(*), max(amount) FROM (%s) q GROUP BY tag HAVING tag <> 'b'",
                         "SELECT DISTINCT tag, amount FROM (%s) q",
                         "SELECT amount FROM (%s) q ORDER BY amount DESC NULLS LAST LIMIT 3",
                         "SELECT tag, rank() OVER (ORDER BY count(*)) FROM (%s) q GROUP BY tag");

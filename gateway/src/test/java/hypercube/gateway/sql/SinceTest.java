@@ -11,6 +11,7 @@ import hypercube.spark.Hypercube;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is new since a version, and where that has no clear meaning. {@link SinceFuzzTest} has the joins. */
 @Tag("slow")
@@ -80,6 +82,18 @@ class SinceTest {
             SINCE VERSION 2 SELECT src FROM pay UNION SELECT dst FROM pay ORDER BY 1                             | 2 3
             SELECT id FROM since(TABLE(SELECT src FROM pay GROUP BY src), 2) JOIN party ON id = src              | 3
             WITH p AS (FROM pay) SELECT day FROM pay WHERE src IN (SELECT dst FROM since(TABLE(p), 2)) ORDER BY 1 | 2 4
+            SINCE VERSION 1 SELECT count(*) FROM pay GROUP BY src HAVING src = 3                                 | 2
+            SINCE VERSION 2 SELECT sum(day) / nullif(count(*), 0) FROM pay GROUP BY src ORDER BY count(*)        | 6.0
+            SINCE VERSION 2 SELECT count(*) FROM pay GROUP BY src ORDER BY src LIMIT 1                           | 1
+            SINCE VERSION 2 SELECT count_if(day > 5) FROM pay                                                    | 1
+            SINCE VERSION 2 SELECT day FROM pay JOIN (SELECT id FROM range(9) GROUP BY id HAVING count(*) = 1) ON id = src | 6
+            SINCE VERSION 2 SELECT day FROM pay WHERE src NOT IN (SELECT src FROM pay GROUP BY src HAVING count(*) > 2) | 6
+            SINCE VERSION 2 SELECT day FROM pay WHERE src NOT IN (SELECT src FROM pay GROUP BY src HAVING count(*) >= 2) | ""
+            SINCE VERSION 2 SELECT day FROM pay ANTI JOIN (SELECT dst d, count(*) n FROM pay GROUP BY dst) ON d = src AND n > 2 | 6
+            SELECT src FROM since(TABLE(pay), 2) GROUP BY src HAVING count(*) = 1                                | 3
+            SINCE VERSION 2 SELECT src FROM since(TABLE(pay), 2) GROUP BY src HAVING count(*) = 1                | 3
+            SELECT src FROM pay GROUP BY src HAVING count(*) >= 2 AND count_if(_version <= 2) < 2                | 3
+            SELECT src FROM pay GROUP BY src HAVING count(*) >= 2 AND max(_version) > 2                          | 3
             SINCE VERSION 1 SELECT day FROM since(version => 2, query => TABLE(pay))                             | 6
             """)
     void answersOverTheNewTuples(String sql, String expected) {
@@ -108,6 +122,56 @@ class SinceTest {
         var failure = failureOf("SINCE VERSION 2 " + sql);
         assertEquals(ErrorCode.BAD_SQL, failure.code());
         assertTrue(failure.message().contains(reason), failure.message());
+    }
+
+    /** Account 3 makes its second payment in version 3, so over the new rows alone none of these would find it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT src FROM pay GROUP BY src HAVING count(*) >= 2",
+                "SELECT sum(day) FROM pay HAVING sum(day) > 20",
+                "SELECT src FROM pay GROUP BY ROLLUP(src) HAVING count(*) >= 2",
+                "SELECT src FROM counts WHERE n >= 2",
+                "SELECT src FROM (SELECT src, named_struct('twice', 2 * n) s FROM counts) WHERE s.twice >= 4",
+                "FROM pay |> AGGREGATE count(*) AS n GROUP BY src |> WHERE n >= 2",
+                "FROM (SELECT 9 AS src, 9 AS m UNION ALL FROM counts) WHERE m >= 2",
+                "FROM (SELECT DISTINCT n FROM counts) WHERE n >= 2",
+                "SELECT n FROM counts GROUP BY CUBE(n) HAVING n >= 2",
+                "FROM (SELECT src, day FROM pay) PIVOT (count(day) FOR src IN (2 a, 3 b)) WHERE b >= 2",
+                "FROM counts UNPIVOT (v FOR k IN (src, n)) WHERE v >= 2",
+                "SELECT id FROM party JOIN counts ON id = src AND n >= 2",
+                "SELECT src FROM counts JOIN VALUES (2) v(least) ON n >= least",
+                "SELECT id FROM party WHERE id IN (SELECT src FROM counts WHERE n >= 2)",
+                "SELECT id FROM party WHERE EXISTS (SELECT 1 FROM pay WHERE src = id HAVING count(*) >= 2)",
+                "SELECT id FROM party WHERE id NOT IN (SELECT src FROM counts WHERE n < 2)",
+                "SELECT id FROM party WHERE 1 NOT IN (SELECT n FROM counts WHERE src = id)",
+                "SELECT id FROM party ANTI JOIN counts ON id = src AND n < 2",
+                "SELECT src FROM counts WHERE n IN (SELECT id FROM range(2, 9))",
+                "SELECT src, (SELECT max(id) FROM range(9) WHERE id <= n) FROM counts",
+                "FROM (SELECT src, rank() OVER (ORDER BY n DESC) r FROM counts) WHERE r = 1",
+                "FROM (SELECT src, count(*) OVER (PARTITION BY src) c FROM pay) WHERE c >= 2",
+                "SELECT src FROM pay GROUP BY src ORDER BY count(*) DESC LIMIT 1",
+                "SELECT max_by(src, n) FROM counts",
+                "SELECT src, CASE WHEN count(*) >= 2 THEN 'alert' END FROM pay GROUP BY src",
+                "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
+                "SELECT src FROM counts LATERAL VIEW explode(array_repeat(1, int(n) - 1)) AS one",
+                "FROM (SELECT session_window(at, '1 day') w FROM timed GROUP BY 1) WHERE w.end - w.start > INTERVAL 1 DAY",
+                "SELECT src FROM since(TABLE(pay), 1) GROUP BY src HAVING count(*) >= 2"
+            })
+    void refusesATestOfAnAggregateAndNamesTheAlternatives(String sql) {
+        String hunt = "WITH counts AS (SELECT src, count(*) n FROM pay GROUP BY src) " + sql;
+        for (String asked : List.of("SINCE VERSION 2 " + hunt, "FROM since(TABLE(%s), 2)".formatted(hunt))) {
+            var failure = failureOf(asked);
+            assertEquals(ErrorCode.BAD_SQL, failure.code());
+            assertTrue(failure.message().contains("count_if(_version <= 2)"), failure.message());
+            assertTrue(failure.message().contains("since(TABLE(name), 2)"), failure.message());
+        }
+    }
+
+    @Test
+    void refusesATestOfAnAggregateInAViewOfADataFrame() {
+        session.table("pay").groupBy("src").count().where("count >= 2").createOrReplaceTempView("busy");
+        assertTrue(failureOf("SINCE VERSION 2 FROM busy").message().contains("an aggregate"));
     }
 
     @Test

@@ -24,8 +24,10 @@ private[spark] object ExpandSince extends Rule[LogicalPlan] {
     plan.exists(step => step.isInstanceOf[Since] || step.subqueries.exists(holdsSince))
 
   private def expanded(plan: LogicalPlan, definitions: Map[Long, LogicalPlan]): LogicalPlan =
-    plan.transformUpWithSubqueries { case Since(version, query) =>
-      new NewAnswer(version).of(expanded(inlined(query, definitions), definitions))
+    plan.transformDownWithSubqueries { case Since(version, query) =>
+      val whole = inlined(query, definitions)
+      new AggregateTests(version).requireNoneIn(whole)
+      new NewAnswer(version).of(expanded(whole, definitions))
     }
 
   /** Each reader of a WITH takes other rows from it, so each gets its own copy. */

@@ -1,0 +1,136 @@
+package hypercube.spark.since
+
+import hypercube.spark.logical.FlattenedJoins
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, MaxMinBy}
+import org.apache.spark.sql.catalyst.plans.LeftAnti
+import org.apache.spark.sql.catalyst.plans.logical._
+
+/**
+ * Refuses a query in which an aggregate decides which rows are kept, or what is true of them. Under `since` an aggregate
+ * covers only the new tuples, so `HAVING count(*) >= 5` would miss the account whose fifth transfer has just arrived.
+ *
+ * It follows each aggregate through the plan. A value that depends on one may be shown, computed with, sorted by and
+ * aggregated again. Every other use is refused, also by a step that is not known here.
+ */
+private final class AggregateTests(version: Long) {
+  import AggregateTests._
+
+  /** @param query with its WITH clauses inlined, and its own uses of `since` not yet expanded */
+  def requireNoneIn(query: LogicalPlan): Unit = {
+    val _ = follow(query, isExclusion = false)
+  }
+
+  /** @param isExclusion whether the plan reads all rows, and gives those that NOT IN or NOT EXISTS rules out */
+  private def follow(step: LogicalPlan, isExclusion: Boolean): Aggregates = step match {
+    case _ if !isNarrowed(step) => Aggregates()
+    case _ =>
+      val inputs = step match {
+        case Join(left, right, LeftAnti, _, _) => Seq(follow(left, isExclusion = false), follow(right, !isExclusion))
+        case _ => step.children.map(follow(_, isExclusion))
+      }
+      val below = inputs.foldLeft(Aggregates())(_ ++ _)
+      step.expressions.foreach(followSubqueries(_, isExclusion))
+      step match {
+        case Filter(condition, _) if isExclusion && below.meetOnlyThresholdsIn(condition) => below
+        case Join(_, _, LeftAnti, Some(condition), _) if !isExclusion && below.meetOnlyThresholdsIn(condition) => below
+        case _: Union =>
+          val branches = step.children.zip(inputs).map { case (branch, own) => branch.output.map(own.feed) }
+          below.inPlaces(step.output, branches)
+        case expand: Expand => below.inPlaces(expand.output, expand.projections.map(_.map(below.feed)))
+        case _: Project | _: Aggregate | _: Window | _: Sort | _: Deduplicate | _: RepartitionOperation |
+            _: RebalancePartitions =>
+          if (step.expressions.exists(_.exists(below.isTestedBy))) refuse()
+          below.after(step)
+        case _: GlobalLimit | _: LocalLimit | _: Offset | _: Tail if below.decideOrder => refuse()
+        case _ => if (step.expressions.exists(below.feed)) refuse() else below
+      }
+  }
+
+  /** A subquery that gives one value for the whole query reads all rows, and is a constant. */
+  private def followSubqueries(value: Expression, isExclusion: Boolean): Unit = value match {
+    case Not(test) => followSubqueries(test, !isExclusion)
+    case exists: Exists => val _ = follow(exists.plan, isExclusion)
+    case list: ListQuery => if (list.plan.output.exists(follow(list.plan, isExclusion).feed)) refuse()
+    case _ => value.children.foreach(followSubqueries(_, isExclusion))
+  }
+
+  /** Whether the plan reads a table whose old rows the query has not already left out with a `since` of its own. */
+  private def isNarrowed(plan: LogicalPlan): Boolean = plan match {
+    case Since(own, _) if own >= version => false
+    case _: LeafNode => TuplesByAge.readsVersions(plan)
+    case _ => (plan.children ++ plan.subqueries).exists(isNarrowed)
+  }
+
+  private def refuse(): Nothing = Since.refuse(
+    "it tests, or picks rows by, an aggregate or a window function, and a group can have both old and new rows. " +
+      "To test each whole group, run it without --since or SINCE VERSION; " +
+      s"`HAVING count(*) >= 5 AND count_if(_version <= $version) < 5` then gives the groups that have newly passed, " +
+      s"and `AND max(_version) > $version` those that have a new row. " +
+      s"To test only the new rows, say so with `FROM since(TABLE(name), $version)` below the GROUP BY")
+}
+
+private object AggregateTests {
+
+  /**
+   * What is known of the aggregates below a step.
+   *
+   * @param columns those whose values depend on an aggregate
+   * @param rising those of them that a new row can only make greater
+   * @param decideOrder whether the rows were sorted by one
+   */
+  private final case class Aggregates(
+      columns: Set[ExprId] = Set.empty,
+      rising: Set[ExprId] = Set.empty,
+      decideOrder: Boolean = false) {
+    def ++(other: Aggregates): Aggregates =
+      Aggregates(columns ++ other.columns, rising ++ other.rising, decideOrder || other.decideOrder)
+
+    def feed(value: Expression): Boolean = value.exists {
+      case column: Attribute => columns(column.exprId)
+      case _: AggregateExpression | _: WindowExpression => true
+      case _ => false
+    }
+
+    def isTestedBy(value: Expression): Boolean = value match {
+      case _: Predicate | _: SubqueryExpression | _: MaxMinBy => value.children.exists(feed)
+      case _ => false
+    }
+
+    def after(step: LogicalPlan): Aggregates = {
+      val named = step.expressions.collect { case value: NamedExpression => value }
+      // A session's bounds are aggregates too, though they are written as a key.
+      def isSession(value: Expression) =
+        step.isInstanceOf[Aggregate] && value.references.exists(_.metadata.contains(SessionWindow.marker))
+      Aggregates(
+        columns ++ named.filter(value => feed(value) || isSession(value)).map(_.exprId),
+        rising ++ named.filter(rises).map(_.exprId),
+        decideOrder || step.isInstanceOf[Sort] && step.expressions.exists(feed)
+      )
+    }
+
+    /** For a step whose columns take their values, by position, from any of several branches. */
+    def inPlaces(output: Seq[Attribute], branches: Seq[Seq[Boolean]]): Aggregates = {
+      val fed = output.indices.filter(place => branches.exists(_(place))).map(output(_).exprId)
+      copy(columns = columns ++ fed, rising = rising -- fed)
+    }
+
+    /** A group that is ruled out for having passed a threshold stays so, and so lets no old tuple through. */
+    def meetOnlyThresholdsIn(condition: Expression): Boolean = FlattenedJoins.conjuncts(condition).forall {
+      case GreaterThan(total, least) if rises(total) => !feed(least)
+      case GreaterThanOrEqual(total, least) if rises(total) => !feed(least)
+      case test => !feed(test)
+    }
+
+    private def rises(value: Expression): Boolean = value match {
+      case Alias(named, _) => rises(named)
+      case column: Attribute => rising(column.exprId)
+      case total: AggregateExpression =>
+        total.aggregateFunction match {
+          case _: Count | _: Max => !total.children.exists(feed)
+          case _ => false
+        }
+      case _ => false
+    }
+  }
+}
