@@ -206,6 +206,11 @@ public final class Store {
         return onDisk(() -> history.readable(number));
     }
 
+    /** What a version consisted of. It may have expired, and its snapshots can then not be read. */
+    public LoadVersion manifest(long number) {
+        return onDisk(() -> history.manifest(number));
+    }
+
     /** Empty before the first load. Never older than a load that was acknowledged before the call. */
     public Optional<LoadVersion> latest() {
         return onDisk(history::latestVersion);

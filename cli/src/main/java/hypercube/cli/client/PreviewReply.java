@@ -5,6 +5,7 @@ import hypercube.cli.terminal.ResultTable;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.Json;
+import hypercube.gateway.query.TrackedQuery;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -38,7 +39,7 @@ public record PreviewReply(ResultTable table, ObjectNode report) {
         return new PreviewReply(ResultTable.of(List.of(columns), rows), report);
     }
 
-    /** One line on how a query went. */
+    /** The report's notes, and one line on how the query went. */
     public static String summary(ObjectNode report) {
         long rows = report.path("result_rows").asLong();
         var seconds = new StringJoiner(", ");
@@ -53,7 +54,9 @@ public record PreviewReply(ResultTable table, ObjectNode report) {
                             report.path("shuffled_rows").asLong(),
                             report.path("estimated_rows").asLong());
         }
-        return text + ".";
+        var lines = new StringJoiner("\n");
+        report.path(TrackedQuery.NOTES).forEach(note -> lines.add(note.asText()));
+        return lines.add(text + ".").toString();
     }
 
     public String summary() {

@@ -6,6 +6,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.page.ReportPage;
+import hypercube.gateway.query.TrackedQuery;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -132,7 +133,11 @@ final class BatchLog {
     synchronized void complete(String name, QueryAttempt run, JsonNode report) {
         page.add(name, report);
         var entry = entries.get(name).with(run);
-        entries.put(name, entry.completed(report.path("result_rows").asLong(), secondsUntil(run.endedEpochMillis())));
+        var onResult = new ArrayList<String>();
+        report.path(TrackedQuery.NOTES).forEach(note -> onResult.add(note.asText()));
+        entries.put(
+                name,
+                entry.completed(report.path("result_rows").asLong(), secondsUntil(run.endedEpochMillis()), onResult));
     }
 
     /** Enters a result that was found published. The run that made it may have ended unheard, or be unknown here. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  *
  * @param completionSeconds from the night's start until the result was published
  * @param error why the query failed in the end
+ * @param notes those of its result's report
  */
 @JsonNaming(SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -25,7 +26,12 @@ public record BatchQueryRecord(
         Long resultRows,
         Double completionSeconds,
         CodedFailure error,
-        List<QueryAttempt> runs) {
+        List<QueryAttempt> runs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+
+    public BatchQueryRecord {
+        notes = notes == null ? List.of() : notes;
+    }
 
     public enum Status {
         @JsonProperty("waiting")
@@ -39,29 +45,30 @@ public record BatchQueryRecord(
     }
 
     static BatchQueryRecord waiting(String name, List<QueryAttempt> earlierRuns) {
-        return new BatchQueryRecord(name, PendingQuery.analystOf(name), Status.WAITING, null, null, null, earlierRuns);
+        return new BatchQueryRecord(
+                name, PendingQuery.analystOf(name), Status.WAITING, null, null, null, earlierRuns, List.of());
     }
 
     /** Adds a run that has begun, or replaces it now that it has ended. */
     BatchQueryRecord with(QueryAttempt run) {
         var others = runs.stream().filter(other -> !other.id().equals(run.id()));
         var all = Stream.concat(others, Stream.of(run)).toList();
-        return new BatchQueryRecord(name, analyst, Status.RUNNING, null, null, null, all);
+        return new BatchQueryRecord(name, analyst, Status.RUNNING, null, null, null, all, notes);
     }
 
-    BatchQueryRecord completed(long rows, double atSeconds) {
-        return new BatchQueryRecord(name, analyst, Status.COMPLETE, rows, atSeconds, null, runs);
+    BatchQueryRecord completed(long rows, double atSeconds, List<String> onResult) {
+        return new BatchQueryRecord(name, analyst, Status.COMPLETE, rows, atSeconds, null, runs, onResult);
     }
 
     /** Once the night has ended nothing is running. */
     BatchQueryRecord stopped() {
         return status == Status.RUNNING
-                ? new BatchQueryRecord(name, analyst, Status.WAITING, null, null, null, runs)
+                ? new BatchQueryRecord(name, analyst, Status.WAITING, null, null, null, runs, notes)
                 : this;
     }
 
     BatchQueryRecord failed(CodedFailure why) {
-        return new BatchQueryRecord(name, analyst, Status.FAILED, null, null, why, runs);
+        return new BatchQueryRecord(name, analyst, Status.FAILED, null, null, why, runs, notes);
     }
 
     boolean hasEnded() {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import hypercube.gateway.CodedFailure;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A night at one moment: the contents of night.json. Times count from the night's first start, so they include any
@@ -157,6 +158,11 @@ public record BatchSummary(
                 : text
                         + " Half were done after %.1f s, and 95%% after %.1f s. ".formatted(median(), percentile95())
                         + traffic();
+        text += queries.stream()
+                .flatMap(query -> query.notes().stream())
+                .distinct()
+                .map(note -> "\n" + note)
+                .collect(Collectors.joining());
         return runaways.isEmpty() ? text : text + "\n" + runawaysText();
     }
 

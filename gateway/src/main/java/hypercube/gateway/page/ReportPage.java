@@ -38,7 +38,15 @@ public final class ReportPage {
     /** @param report the fields of a {@code _report.json} */
     public void add(String query, JsonNode report) {
         ObjectNode kept = JsonNodeFactory.instance.objectNode();
-        Stream.of("estimated_rows", "shuffled_rows", "textbook_rows", "fallbacks", "blocks", "copied_from", "since")
+        Stream.of(
+                        "estimated_rows",
+                        "shuffled_rows",
+                        "textbook_rows",
+                        "fallbacks",
+                        "blocks",
+                        "copied_from",
+                        "since",
+                        "notes")
                 .forEach(field -> kept.set(field, report.get(field)));
         ArrayNode ledgers = kept.putArray("ledgers");
         for (JsonNode ledger : report.path("ledgers")) {

@@ -50,6 +50,9 @@ public final class TrackedQuery {
     /** The report's field that is true if the query has timed out, or has long been held to its share of the cores. */
     public static final String RUNAWAY = "runaway";
 
+    /** The field with sentences that the reader of the result should know. */
+    public static final String NOTES = "notes";
+
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(15);
     private static final Duration LONGEST_TIDYING = Duration.ofMinutes(1);
     private static final QueryReport NO_JOIN = new QueryReport(

@@ -25,6 +25,7 @@ import hypercube.gateway.result.RingNetwork;
 import hypercube.spark.Hypercube;
 import hypercube.spark.query.ExpectedQuery;
 import hypercube.spark.runtime.scope.PlanningLimit;
+import hypercube.store.catalog.ReplacedTables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +111,10 @@ final class QueryProcedures {
                     run.query().note("columns", List.of(query.columns()));
                     SinceClause.in(call.text("sql"))
                             .ifPresent(since -> run.query().note("since", since.version()));
+                    List<String> notes = ReplacedTables.notesOn(query);
+                    if (!notes.isEmpty()) {
+                        run.query().note(TrackedQuery.NOTES, notes);
+                    }
                     return body.answer(call, run, query);
                 }));
     }
@@ -165,7 +170,11 @@ final class QueryProcedures {
         QueryEstimate estimate = Hypercube.explain(query);
         var fields = estimate.fields();
         run.query().fact("version").ifPresent(version -> fields.put("version", version));
-        return ProcedureResult.row("estimate STRING, text STRING", Json.write(fields), estimate.text());
+        run.query().fact(TrackedQuery.NOTES).ifPresent(notes -> fields.put(TrackedQuery.NOTES, notes));
+        return ProcedureResult.row(
+                "estimate STRING, text STRING",
+                Json.write(fields),
+                estimate.text() + ReportFormatter.notesOn(run.query()));
     }
 
     private static ProcedureResult explainAnalyze(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)

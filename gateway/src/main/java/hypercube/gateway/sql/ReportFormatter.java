@@ -23,7 +23,14 @@ final class ReportFormatter {
                                 .map(number -> " of version " + number)
                                 .orElse(""))
                         .append(" in %.2f s%n".formatted(query.elapsed().toMillis() / 1e3)));
-        return text.toString();
+        return text + notesOn(query);
+    }
+
+    static String notesOn(TrackedQuery query) {
+        return query.fact(TrackedQuery.NOTES).stream()
+                .flatMap(notes -> ((List<?>) notes).stream())
+                .map(note -> note + "\n")
+                .collect(Collectors.joining());
     }
 
     static String of(QueryReport report) {

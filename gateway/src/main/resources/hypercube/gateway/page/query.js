@@ -13,6 +13,7 @@ function queryCard(query) {
       report.since != null && `new since version ${report.since}`,
     ].filter(Boolean).join(", ")),
     query.error && html("p", { class: "failed" }, `${query.error.code}: ${query.error.message}`),
+    list(report.notes ?? []),
     report.copied_from && aside(`Its result is a copy of that of ${report.copied_from}, an equal query, whose figures follow.`),
     report.network && networkView(report.network),
     blocks.length && html("p", {},

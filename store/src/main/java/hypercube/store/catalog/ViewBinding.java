@@ -45,7 +45,7 @@ final class ViewBinding extends AbstractPartialFunction<LogicalPlan, LogicalPlan
     private static final String MARK = "view_of_version";
 
     /** The key in the metadata of each column of versions that {@code since} tests. */
-    private static final String ASKED_SINCE = "hypercube.since";
+    static final String ASKED_SINCE = "hypercube.since";
 
     private final LogicalPlan query;
     private final Function<VersionCatalog, LoadVersion> queryVersion;
