@@ -89,6 +89,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A doubled carriage return added NULL rows](csv-doubled-carriage-return.md)
 - [The first rows of a CSV file were taken for its title or its header](csv-first-rows-lost.md)
 - [The CSV loader's guesses changed or dropped real rows](csv-guesses-change-rows.md)
+- [A CSV file's first row became its header on a guess](csv-header-without-proof.md)
 - [A row of identifiers, and a table of dates, were left out](csv-identifiers-and-dated-rows-lost.md)
 - [The margin of a pandas pivot table loaded as a row](csv-margins-loaded-as-rows.md)
 - [Ordinary CSV files were misread in silence](csv-misread-in-silence.md)
@@ -224,6 +225,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [After a backup was restored, a load was acknowledged and saved nothing](load-after-a-restore.md)
 - [Gateways took loads before the embedded store was copied](load-during-takeover.md)
 - [A saved load ended with exit code 1 if its reply was damaged](load-saved-but-exit-1.md)
+- [A load of a Delta table's folder saved its dead files](load-saves-dead-files.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](local-rows-read-memory.md)
 - [Spark rounds or loses long decimals as it negates or casts them](long-decimals-rounded.md)
@@ -416,6 +418,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query's shuffle files stayed on an executor that had been suspected](shuffle-files-outlive-their-query.md)
 - [`since` invented a total of outside rows](since-invents-outside-total.md)
 - [`since` gave rows from outside the store as new](since-keeps-outside-rows.md)
+- [`--since` missed the accounts that passed a threshold, and repeated old rings without a word](since-misses-thresholds.md)
 - [`since` over a remembered stored view gave all tuples](since-over-remembered-view.md)
 - [since refused a DataFrame over a replaced view](since-over-replaced-view.md)
 - [A machine that was suspected and then lost could fail a single cell's query](single-cell-exhausted.md)

@@ -18,7 +18,7 @@ count as evidence. A first row such as `ada,rome` whose words never come again i
 
 **Cost.** A file of only text whose names are capitalised and unusual, such as `Fruit,Taste`, needs `--header 1`.
 
-**Still open.** That `ada,rome` is lost is the known issue `csv-text-row-taken-for-header`, which `CsvExactRowsTest.aFirstRowOfLowerCaseWordsIsNoHeader` shows. No rule over a file's bytes can be right for all such files:
+**Left open then,** and [mended later](csv-header-without-proof.md): `ada,rome` was lost. No rule over a file's bytes can be right for all such files:
 
 ```
 left,right
@@ -26,6 +26,6 @@ up,down
 hot,cold
 ```
 
-This is two pairs below the names `left` and `right`, and it is also three pairs of opposites without a header. `onlyAnOptionTellsSuchARowFromUnusualNames` loads it both ways.
+This is two pairs below the names `left` and `right`, and it is also three pairs of opposites without a header.
 Taking line 1 for names loses a row of the second file, and taking it for a row adds one to the first. The only safe answer is to refuse both, and with them every file of text whose names are not in our list.
-Those are ordinary files, and [the guide](../../docs/loading.md) says that they load, so the refusal was not built.
+Those are ordinary files, and the guide said that they load, so the refusal was not built at first.

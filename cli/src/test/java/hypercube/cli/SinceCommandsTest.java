@@ -62,10 +62,14 @@ class SinceCommandsTest {
         String note = "The table accounts was replaced after version 1";
         var query = terminal.run("query", "batch/all.sql", "--since", "1").with(0);
         assertTrue(query.err().contains(note), query.err());
-        var night = terminal.run("night", "batch", "--since", "1", "--out", "out").with(0);
+        var night =
+                terminal.run("night", "batch", "--since", "1", "--out", "out").with(0);
         assertTrue(night.out().contains(note), night.out());
         assertTrue(terminal.read("out/all/_report.json").at("/notes/0").asText().startsWith(note));
-        assertTrue(terminal.read("out/night.json").at("/queries/0/notes/0").asText().startsWith(note));
+        assertTrue(terminal.read("out/night.json")
+                .at("/queries/0/notes/0")
+                .asText()
+                .startsWith(note));
     }
 
     private JsonNode nightThatLosesAnExecutor() throws Exception {
