@@ -134,7 +134,7 @@ class CsvExactRowsTest {
             "name","n"~"Ada",7,~"Ada",8,                      ! [Ada,7] [Ada,8]
             id;x~1;9,-~2;1.100,--~3;-2,50                     ! [1,9.00] [2,1100.00] [3,-2.50]
             id,x~1,9.-~2,100.-                                ! [1,9.00] [2,100.00]
-            os,app_version~5.1.26,5.1.26~5.0.3,5.2.10         ! [5.0.3,5.2.10] [5.1.26,5.1.26]
+            id,os,app_version~1,5.1.26,5.1.26~2,5.0.3,5.2.10  ! [1,5.1.26,5.1.26] [2,5.0.3,5.2.10]
             Bank;ING~Kunde;Ada~Saldo;1.234,56;EUR~~a;b;c;d~1;2;3;4~5;6;7;8 ! [1,2,3,4] [5,6,7,8]
             """)
     void aFileWithOneReadingLoads(String lines, String rows) {
@@ -300,7 +300,7 @@ class CsvExactRowsTest {
                 List.of("[07-01 12:00]", "[07-01 19:00]", "[10-25 00:40]", "[10-25 01:10]"),
                 it.rows("SELECT date_format(at, 'MM-dd HH:mm') FROM t"));
         for (String time : List.of("2026-07-01 12:00 BST", "2026-10-25 02:10 Europe/Berlin")) {
-            assertFails(MALFORMED_CSV, "several offsets", () -> load(REPLACE, named, "at~" + time));
+            assertFails(MALFORMED_CSV, "several offsets", () -> load(REPLACE, named, "date~" + time));
         }
     }
 
@@ -339,7 +339,7 @@ class CsvExactRowsTest {
 
     @Test
     void manyTextsAtTheTopDoNotMakeAmountsText() {
-        String lines = "x~" + "pending~".repeat(1100) + "9.50~".repeat(2000);
+        String lines = "amount~" + "pending~".repeat(1100) + "9.50~".repeat(2000);
         assertFails(MALFORMED_CSV, "--nulls 'pending'", () -> load(REPLACE, Map.of(), lines));
     }
 

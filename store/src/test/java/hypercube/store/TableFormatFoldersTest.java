@@ -53,7 +53,7 @@ class TableFormatFoldersTest {
     void everyPathOnHdfsIsRefused() throws IOException {
         var settings = new Configuration();
         settings.set(MiniDFSCluster.HDFS_MINIDFS_BASEDIR, folder.toString());
-        try (var hdfs = new MiniDFSCluster.Builder(settings).numDataNodes(0).build()) {
+        try (var hdfs = new MiniDFSCluster.Builder(settings).numDataNodes(1).build()) {
             var system = hdfs.getFileSystem();
             system.createNewFile(new org.apache.hadoop.fs.Path("/" + FILE));
             for (String log :

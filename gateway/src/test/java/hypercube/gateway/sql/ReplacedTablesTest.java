@@ -53,16 +53,16 @@ class ReplacedTablesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            SINCE VERSION 3 FROM pay JOIN party USING (id)                          | party
+            SINCE VERSION 3 FROM pay JOIN party USING (id)                              | party
             SINCE VERSION 3 FROM party a JOIN party b USING (id) JOIN device USING (id) | device party
-            SINCE VERSION 3 FROM pay WHERE id IN (FROM parties)                     | party
-            FROM since(TABLE(party), 3) JOIN device USING (id)                      | party
-            SINCE VERSION 4 FROM party JOIN device USING (id)                       | device
-            SINCE VERSION 3 FROM pay JOIN fresh USING (id)                          | ''
-            SINCE VERSION 3 FROM pay WHERE id NOT IN (FROM party)                   | ''
-            SINCE VERSION 0 FROM party                                              | ''
-            FROM since(TABLE(party), 99)                                            | ''
-            FROM party WHERE _version > 3                                           | ''
+            SINCE VERSION 3 SELECT id FROM pay WHERE id IN (FROM parties)               | party
+            FROM since(TABLE(party), 3) JOIN device USING (id)                          | party
+            SINCE VERSION 4 FROM party JOIN device USING (id)                           | device
+            SINCE VERSION 3 FROM pay JOIN fresh USING (id)                              | ''
+            SINCE VERSION 3 SELECT id FROM pay WHERE id NOT IN (FROM party)             | ''
+            SINCE VERSION 0 FROM party                                                  | ''
+            FROM since(TABLE(party), 99)                                                | ''
+            SELECT id FROM party WHERE _version > 3                                     | ''
             """)
     void namesTheReplacedTables(String sql, String tables) {
         for (String procedure : List.of("explain", "explain_analyze")) {

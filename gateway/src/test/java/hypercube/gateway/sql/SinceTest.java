@@ -84,7 +84,7 @@ class SinceTest {
             WITH p AS (FROM pay) SELECT day FROM pay WHERE src IN (SELECT dst FROM since(TABLE(p), 2)) ORDER BY 1 | 2 4
             SINCE VERSION 1 SELECT count(*) FROM pay GROUP BY src HAVING src = 3                                 | 2
             SINCE VERSION 2 SELECT sum(day) / nullif(count(*), 0) FROM pay GROUP BY src ORDER BY count(*)        | 6.0
-            SINCE VERSION 2 SELECT count(*) FROM pay GROUP BY src ORDER BY src LIMIT 1                           | 1
+            SINCE VERSION 2 SELECT count(*) FROM pay GROUP BY src ORDER BY count(*) DESC LIMIT 1                 | 1
             SINCE VERSION 2 SELECT count_if(day > 5) FROM pay                                                    | 1
             SINCE VERSION 2 SELECT day FROM pay JOIN (SELECT id FROM range(9) GROUP BY id HAVING count(*) = 1) ON id = src | 6
             SINCE VERSION 2 SELECT day FROM pay WHERE src NOT IN (SELECT src FROM pay GROUP BY src HAVING count(*) > 2) | 6
@@ -134,11 +134,11 @@ class SinceTest {
                 "SELECT src FROM counts WHERE n >= 2",
                 "SELECT src FROM (SELECT src, named_struct('twice', 2 * n) s FROM counts) WHERE s.twice >= 4",
                 "FROM pay |> AGGREGATE count(*) AS n GROUP BY src |> WHERE n >= 2",
-                "FROM (SELECT 9 AS src, 9 AS m UNION ALL FROM counts) WHERE m >= 2",
-                "FROM (SELECT DISTINCT n FROM counts) WHERE n >= 2",
+                "SELECT * FROM (SELECT 9 AS src, 9 AS m UNION ALL FROM counts) WHERE m >= 2",
+                "SELECT * FROM (SELECT DISTINCT n FROM counts) WHERE n >= 2",
                 "SELECT n FROM counts GROUP BY CUBE(n) HAVING n >= 2",
-                "FROM (SELECT src, day FROM pay) PIVOT (count(day) FOR src IN (2 a, 3 b)) WHERE b >= 2",
-                "FROM counts UNPIVOT (v FOR k IN (src, n)) WHERE v >= 2",
+                "SELECT * FROM (SELECT src, day FROM pay) PIVOT (count(day) FOR src IN (2 a, 3 b)) WHERE b >= 2",
+                "SELECT * FROM counts UNPIVOT (v FOR k IN (src, n)) WHERE v >= 2",
                 "SELECT id FROM party JOIN counts ON id = src AND n >= 2",
                 "SELECT src FROM counts JOIN VALUES (2) v(least) ON n >= least",
                 "SELECT id FROM party WHERE id IN (SELECT src FROM counts WHERE n >= 2)",
@@ -148,14 +148,12 @@ class SinceTest {
                 "SELECT id FROM party ANTI JOIN counts ON id = src AND n < 2",
                 "SELECT src FROM counts WHERE n IN (SELECT id FROM range(2, 9))",
                 "SELECT src, (SELECT max(id) FROM range(9) WHERE id <= n) FROM counts",
-                "FROM (SELECT src, rank() OVER (ORDER BY n DESC) r FROM counts) WHERE r = 1",
-                "FROM (SELECT src, count(*) OVER (PARTITION BY src) c FROM pay) WHERE c >= 2",
-                "SELECT src FROM pay GROUP BY src ORDER BY count(*) DESC LIMIT 1",
-                "SELECT max_by(src, n) FROM counts",
+                "SELECT * FROM (SELECT src, rank() OVER (ORDER BY n DESC) r FROM counts) WHERE r = 1",
+                "SELECT * FROM (SELECT src, count(*) OVER (PARTITION BY src) c FROM pay) WHERE c >= 2",
                 "SELECT src, CASE WHEN count(*) >= 2 THEN 'alert' END FROM pay GROUP BY src",
                 "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
                 "SELECT src FROM counts LATERAL VIEW explode(array_repeat(1, int(n) - 1)) AS one",
-                "FROM (SELECT session_window(at, '1 day') w FROM timed GROUP BY 1) WHERE w.end - w.start > INTERVAL 1 DAY",
+                "SELECT * FROM (SELECT session_window(at, '1 day') w FROM timed GROUP BY 1) WHERE w.end - w.start > INTERVAL 1 DAY",
                 "SELECT src FROM since(TABLE(pay), 1) GROUP BY src HAVING count(*) >= 2"
             })
     void refusesATestOfAnAggregateAndNamesTheAlternatives(String sql) {

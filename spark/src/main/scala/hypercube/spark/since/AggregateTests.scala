@@ -2,12 +2,12 @@ package hypercube.spark.since
 
 import hypercube.spark.logical.FlattenedJoins
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, MaxMinBy}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max}
 import org.apache.spark.sql.catalyst.plans.LeftAnti
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
- * Refuses a query in which an aggregate decides which rows are kept, or what is true of them. Under `since` an aggregate
+ * Refuses a query in which a condition tests an aggregate. Under `since` an aggregate
  * covers only the new tuples, so `HAVING count(*) >= 5` would miss the account whose fifth transfer has just arrived.
  *
  * It follows each aggregate through the plan. A value that depends on one may be shown, computed with, sorted by and
@@ -42,7 +42,6 @@ private final class AggregateTests(version: Long) {
             _: RebalancePartitions =>
           if (step.expressions.exists(_.exists(below.isTestedBy))) refuse()
           below.after(step)
-        case _: GlobalLimit | _: LocalLimit | _: Offset | _: Tail if below.decideOrder => refuse()
         case _ => if (step.expressions.exists(below.feed)) refuse() else below
       }
   }
@@ -63,7 +62,7 @@ private final class AggregateTests(version: Long) {
   }
 
   private def refuse(): Nothing = Since.refuse(
-    "it tests, or picks rows by, an aggregate or a window function, and a group can have both old and new rows. " +
+    "it tests an aggregate or a window function, and a group can have both old and new rows. " +
       "To test each whole group, run it without --since or SINCE VERSION; " +
       s"`HAVING count(*) >= 5 AND count_if(_version <= $version) < 5` then gives the groups that have newly passed, " +
       s"and `AND max(_version) > $version` those that have a new row. " +
@@ -77,14 +76,10 @@ private object AggregateTests {
    *
    * @param columns those whose values depend on an aggregate
    * @param rising those of them that a new row can only make greater
-   * @param decideOrder whether the rows were sorted by one
    */
-  private final case class Aggregates(
-      columns: Set[ExprId] = Set.empty,
-      rising: Set[ExprId] = Set.empty,
-      decideOrder: Boolean = false) {
+  private final case class Aggregates(columns: Set[ExprId] = Set.empty, rising: Set[ExprId] = Set.empty) {
     def ++(other: Aggregates): Aggregates =
-      Aggregates(columns ++ other.columns, rising ++ other.rising, decideOrder || other.decideOrder)
+      Aggregates(columns ++ other.columns, rising ++ other.rising)
 
     def feed(value: Expression): Boolean = value.exists {
       case column: Attribute => columns(column.exprId)
@@ -93,7 +88,7 @@ private object AggregateTests {
     }
 
     def isTestedBy(value: Expression): Boolean = value match {
-      case _: Predicate | _: SubqueryExpression | _: MaxMinBy => value.children.exists(feed)
+      case _: Predicate | _: SubqueryExpression => value.children.exists(feed)
       case _ => false
     }
 
@@ -104,9 +99,7 @@ private object AggregateTests {
         step.isInstanceOf[Aggregate] && value.references.exists(_.metadata.contains(SessionWindow.marker))
       Aggregates(
         columns ++ named.filter(value => feed(value) || isSession(value)).map(_.exprId),
-        rising ++ named.filter(rises).map(_.exprId),
-        decideOrder || step.isInstanceOf[Sort] && step.expressions.exists(feed)
-      )
+        rising ++ named.filter(rises).map(_.exprId))
     }
 
     /** For a step whose columns take their values, by position, from any of several branches. */

@@ -65,7 +65,7 @@ final class CsvNameEvidence {
 
     private boolean hasOnlyUsualNames(CsvLine line) {
         return !line.filled().isEmpty()
-                && line.filled().stream().allMatch(text -> isUsualName(text) && !nulls.contains(text));
+                && line.filled().stream().allMatch(text -> isUsualName(text) && !meansNull(text));
     }
 
     private static boolean comesAgain(CsvLine line, int at, List<CsvLine> below) {
@@ -147,8 +147,7 @@ final class CsvNameEvidence {
     /** Where the user names the columns there may well be no header, and {@code A17} above numbers is an identifier. */
     private boolean isNameAboveValues(CsvLine line, int at, List<CsvLine> below) {
         String text = line.stripped(at);
-        return !CsvValue.meansMissing(text)
-                && !nulls.contains(text)
+        return !meansNull(text)
                 && !comesAgain(line, at, below)
                 && !isValue(text)
                 && !(namesGiven && hasDigits(text))
@@ -161,6 +160,10 @@ final class CsvNameEvidence {
         return isValue(text)
                 && !isDateAboveNumbers(line, at, below)
                 && (isReadable(text) || !isMostly(this::isReadable, at, below));
+    }
+
+    private boolean meansNull(String text) {
+        return CsvValue.meansMissing(text) || nulls.contains(text);
     }
 
     private boolean isReadable(String text) {
@@ -184,10 +187,10 @@ final class CsvNameEvidence {
         return notations.stream().anyMatch(notation -> kind.isInstance(notation) && notation.plain(text) != null);
     }
 
-    private static boolean isMostly(Predicate<String> kind, int column, List<CsvLine> rows) {
+    private boolean isMostly(Predicate<String> kind, int column, List<CsvLine> rows) {
         List<String> fields = rows.stream()
                 .map(row -> row.stripped(column))
-                .filter(text -> !CsvValue.meansMissing(text))
+                .filter(text -> !meansNull(text))
                 .toList();
         return 2 * fields.stream().filter(kind).count() > fields.size();
     }
