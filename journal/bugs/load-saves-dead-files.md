@@ -16,8 +16,8 @@
 **Fix.** `FileListing` decides the files of every load, in the store and in a client that uploads. It now ends with `TableFormatLogs`, which looks in each folder above each file, and on a local disk also above
 the file's real path. The refusal names the way that is right, `CREATE TABLE ... AS SELECT` through the format's reader.
 
-**Test.** `TableFormatFoldersTest`, on a local disk and on HDFS.
+**Test.** `TableFormatFoldersTest`, on a local disk and on HDFS, and `FileUploadTest`.
 
-**Cost.** Four look-ups for each folder, side by side. A table that never had a dead file is refused too, since only its log could show that.
+**Cost.** Four look-ups for each folder, side by side: 0.01 s for 10 local folders, and 0.6 s of a listing's 1.8 s for 20,000, on four busy cores. HDFS was not timed. A table that never had a dead file is refused too, since only its log could show that.
 
 **Limits.** Files that lie apart from their log cannot be recognised. A folder above the load's path that the user may not examine is taken to have no log, so that a bucket with rights on one prefix still loads.

@@ -66,6 +66,14 @@ class FileUploadTest {
         assertRefused("b.csv", in + "/*.csv");
     }
 
+    /** The log is not uploaded, so only the client can see it. */
+    @Test
+    void aFolderInsideATableWithALogIsRefused() throws IOException {
+        write("day=1/a.csv", 1);
+        write("_spark_metadata/0", 1);
+        assertRefused("_spark_metadata", in + "/day=1");
+    }
+
     @Test
     void twoDotsAfterALinkLeadAboveItsTarget() throws IOException {
         write("a.csv", 1);

@@ -151,6 +151,7 @@ class SinceTest {
                 "SELECT * FROM (SELECT src, rank() OVER (ORDER BY n DESC) r FROM counts) WHERE r = 1",
                 "SELECT * FROM (SELECT src, count(*) OVER (PARTITION BY src) c FROM pay) WHERE c >= 2",
                 "SELECT src, CASE WHEN count(*) >= 2 THEN 'alert' END FROM pay GROUP BY src",
+                "SELECT src, count(*) BETWEEN 2 AND 9 FROM pay GROUP BY src",
                 "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
                 "SELECT src FROM counts LATERAL VIEW explode(array_repeat(1, int(n) - 1)) AS one",
                 "SELECT * FROM (SELECT session_window(at, '1 day') w FROM timed GROUP BY 1) WHERE w.end - w.start > INTERVAL 1 DAY",

@@ -89,6 +89,8 @@ private object AggregateTests {
 
     def isTestedBy(value: Expression): Boolean = value match {
       case _: Predicate | _: SubqueryExpression => value.children.exists(feed)
+      // BETWEEN names its operand once, and its comparisons have only that name.
+      case shared: With => shared.child.isInstanceOf[Predicate] && shared.defs.exists(feed)
       case _ => false
     }
 
