@@ -40,3 +40,15 @@ bounds, estimates and limits, which would then be false.
 - **Any factor above 1 plans for a cluster,** even where the rows would fit one machine. The optimiser asks whether probes are allowed before it has seen a table. An assumed model is taken as it is, so a test can magnify on one machine.
 
 A grid's cells are still laid out for the real executors. `spark.hypercube.workers` shows the cells of a larger cluster.
+
+## Recorded strategies
+
+`GoldenPlansTest` records grids over files, which a night hardly uses. `NightStrategiesTest` records, for ten queries of each of the seven nights, how often a query
+takes each way of reading and joining, on one machine with 24 million rows and on 250 with 6 billion.
+
+- **The queries are run.** A night chooses by its survivors' counts, so no plan exists before the reduction. That also lets the test demand one answer from both clusters, and rows within 1.5 times the first estimate.
+- **It records counts of ways, and no plan.** Plans have expression ids and the tables' random names, and row counts would change the files with every better filter.
+- **The tables have a few hundred thousand rows at most,** so the factor for 250 machines is in the tens of thousands, and the floor of 1,000 rows keeps more single cells than a full night would have. The files show changes, and are no forecast.
+- DuckDB makes the tables on one thread, and the test fixes Spark's cores and pages and the memory of a cell, so that the computer does not matter.
+
+The first records show the fork that is to be lifted: blocks run as probes on one machine, and never on 250.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 
 /** The reference workload in Parquet files, for Spark and DuckDB alike. {@code -Dtransfers=N} sets its size. */
@@ -46,6 +47,12 @@ final class Tidemark {
         TABLES.forEach(
                 table -> spark.read().parquet(DATA.resolve(table).toString()).createOrReplaceTempView(table));
         return spark;
+    }
+
+    /** By table, the folder of its files. */
+    static Map<String, Path> files() throws IOException {
+        generate();
+        return TABLES.stream().collect(Collectors.toMap(table -> table, DATA::resolve));
     }
 
     static Answer duckDbAnswer(String sql) throws IOException, SQLException {
