@@ -62,6 +62,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Requests that the stock client sends twice](requests-sent-twice.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
+- [One ledger for the rows that a query moves](row-ledger.md)
 - [The rows that have a figure of their own](rows-outside-the-estimate.md)
 - [A budget for each key's searches](search-budget.md)
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)

@@ -1,5 +1,6 @@
 package hypercube.spark.exec
 
+import hypercube.spark.ledger.Work
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.query.{CountOtherRows, QueryStatsRegistry}
 import org.apache.spark.sql.execution.SparkPlan
@@ -9,9 +10,8 @@ import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, Cartes
 /** What a join that reads an input several times fetches from the shuffles below it, beyond one reading of each input. */
 private[exec] object FurtherFetches {
   def charge(join: SparkPlan): Unit = for (watch <- QueryStatsRegistry.current(join.session)) {
-    val rows = of(join, CountOtherRows.rows)
-    watch.aboutToRead(join.id, rows)
-    watch.exchanged(join.id, rows, of(join, CountOtherRows.remoteBytes(_, join.session)))
+    val (rows, bytes) = (of(join, CountOtherRows.rows), of(join, CountOtherRows.remoteBytes(_, join.session)))
+    watch.ledger.grantOrFail(Work.Shuffle(join.id, feedsAJoin = false), rows, bytes)
   }
 
   /** An operator builds its RDD only once, so asking for it again runs nothing. */

@@ -7,7 +7,7 @@ import scala.concurrent.duration._
 import hypercube.core.report.RetryBudgetExhaustedException
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.grid.JoinRdd
-import hypercube.spark.ledger.{FetchReason, QueryListener}
+import hypercube.spark.ledger.{FetchReason, QueryListener, Work}
 import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorRuntime, RequestHandler}
 import hypercube.spark.runtime.scope.{LeasedRdd, QueryScope, QueryScopes, ScratchLease}
 import org.apache.spark.TaskContext
@@ -44,7 +44,9 @@ private[spark] final class StageLineage private (
   def settled: CompletableFuture[Unit] = synchronized(latest.copy())
 
   /** Charges the query for moving so many of the rows again, and throws if it cannot afford that. */
-  def charge(movedRows: Long): Unit = recipe.foreach(own => grant(own.listener, movedRows))
+  def charge(movedRows: Long): Unit = for (own <- recipe)
+    if (!own.listener.grant(Work.StoredRows(rows.id), rows.partitions.indices, movedRows, FetchReason.Recovery))
+      throw exhausted
 
   /** Has a task that waits for a table of these rows give its slot back, if such tasks have left none to compute them in. */
   def displaces(task: Long): Boolean = {
@@ -130,7 +132,8 @@ private[spark] object StageLineage {
     val inQuery = QueryScopes.of(context).forLater(query)
     def compute(missed: Int): Unit = inQuery { scope =>
       val lost = (rows.lostPartitions :+ missed).distinct
-      grant(listener, rows.rowsMovedToStore(lost))
+      if (!listener.grant(Work.StoredRows(rows.id), lost, rows.rowsMovedToStore(lost), FetchReason.Recovery))
+        throw exhausted
       // This waits for the end of the first run, which renews the budgets of its joins.
       Lineage.of(chunks).collect { case leased: LeasedRdd => leased.lease }.foreach(scope.hold)
       if (!listener.setAside(JoinRdd.takeRenewedRows(chunks))) throw exhausted
@@ -148,9 +151,6 @@ private[spark] object StageLineage {
     rows.whenLost(new Replacements(lineage.id, lineage))
     lineage
   }
-
-  private def grant(listener: QueryListener, rows: Long): Unit =
-    if (!listener.grant(rows, FetchReason.Recovery)) throw exhausted
 
   private def exhausted: RetryBudgetExhaustedException = new RetryBudgetExhaustedException(
     "Making the query's lost rows once more would shuffle over 1.5 times its estimate. Run it again.")

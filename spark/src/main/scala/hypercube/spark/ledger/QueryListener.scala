@@ -48,8 +48,8 @@ trait QueryListener {
   /** The copies that this thread's statement has reckoned with, if its estimate is a bound. */
   private[spark] def boundCopies: Option[MostCopies]
 
-  /** Counts rows that are about to move outside the cube, unless they would pass 1.5 times the estimate. */
-  private[spark] def grant(otherRows: Long, reason: FetchReason): Boolean
+  /** As [[RowLedger.grant]]. */
+  private[spark] def grant(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean
 
   /** Keeps so many rows for blocks that run again, which count them as they move. False if they cannot be afforded. */
   private[spark] def setAside(blockRows: Long): Boolean

@@ -13,13 +13,13 @@ private[spark] final class SingleCellLedger(
     survivors: SurvivorService,
     mayBeLost: Boolean,
     scheduler: SparkSchedulerState)
-    extends GatheringLedger(mayBeLost, scheduler)
+    extends GatheringHandler(mayBeLost, scheduler)
     with JoinLedger {
   private val chargedRows = mutable.Map.empty[Long, Long].withDefaultValue(0L)
   private var lent = 0L
   private var shuffledBytes = 0L
 
-  override protected def charge(reader: Long, rows: Long, isRepeated: Boolean): Boolean = {
+  override protected def charge(reader: Long, input: Int, rows: Long): Boolean = {
     val isAffordable = !mayBeLost || chargedRows(reader) + rows <= limit
     if (isAffordable) chargedRows(reader) += rows
     isAffordable

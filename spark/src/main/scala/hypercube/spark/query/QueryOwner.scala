@@ -44,7 +44,7 @@ private[spark] final class QueryOwner private (optimised: LogicalPlan, pivoted: 
         val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce)
         val plans = optimised +: pivoted.map(session.sessionState.executePlan(_).optimizedPlan).toSeq
         ledger.reckonsWith(bound.copies)
-        stats.addRowsAfterJoins(bound.afterJoins(optimised, scope))
+        stats.ledger.addRowsAfterJoins(bound.afterJoins(optimised, scope))
         plans.flatMap(bound.of(_, scope)).reduceOption(_ + _)
       }
     }(stats.tell())
@@ -81,7 +81,7 @@ private[spark] object QueryOwner {
    */
   def awaitEstimate(session: SparkSession): Unit = for {
     stats <- QueryStatsRegistry.current(session)
-    ledger <- stats.ledger if !ledger.current.exists(_.isTold)
+    ledger <- stats.ledger.statements if !ledger.current.exists(_.isTold)
     (execution, query) <- ledger.executions.flatMap(id => withAJoin(id).map(id -> _)).headOption
   } QueryScopes
     .of(session.sparkContext)

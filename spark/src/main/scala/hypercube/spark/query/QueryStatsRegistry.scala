@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.exec.{BroadcastInputExec, CountedLoopExec, CountedProductExec}
-import hypercube.spark.ledger.{QueryLedger, QueryListener, RowLimit}
+import hypercube.spark.ledger.{QueryLedger, QueryListener, RowLimit, Work}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.SparkContext
@@ -118,19 +118,17 @@ private[spark] final class CountOtherRows(session: SparkSession) extends Rule[Sp
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
         // A shuffle that is reused has a plan for each of its readers, and each fetches it.
-        if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
-        watch.aboutToRead(stage.plan.id, rows(stage))
         for (written <- stage.mapStats) watch.shuffleReads.written(written.shuffleId, rows(stage))
-        if (ChecksummedShuffleExec.copiesItsInput(stage.shuffle)) watch.storedTwice(stage.shuffle.id, rows(stage))
-        watch.exchanged(stage.plan.id, rows(stage), remoteBytes(stage, session))
+        if (ChecksummedShuffleExec.copiesItsInput(stage.shuffle))
+          watch.ledger.storedTwice(stage.shuffle.id, rows(stage))
+        watch.ledger.grantOrFail(Work.Shuffle(stage.plan.id, isJoined(stage)), rows(stage), remoteBytes(stage, session))
       case stage: BroadcastQueryStageExec =>
         // The driver gathers the rows, and each executor fetches a copy.
         val copies = if (cluster.sharesDriversProcess) 0 else cluster.movesToAll
         // A block counts the rows of its own broadcasts.
         val moved =
           if (stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec])) 0 else cluster.executors * rows(stage)
-        if (moved > 0) watch.statement.foreach(_.spend(stage.broadcast.id, moved))
-        watch.exchanged(stage.broadcast.id, moved, copies * PlanInternals.sentBytes(stage))
+        watch.ledger.grantOrFail(Work.Copies(stage.broadcast.id), moved, copies * PlanInternals.sentBytes(stage))
       case _ =>
     }
     plan.transformUp {

@@ -5,7 +5,7 @@ import java.util.Properties
 import scala.collection.mutable
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.spark.ledger.{FetchReason, ShuffleReads}
+import hypercube.spark.ledger.{FetchReason, ShuffleReads, Work}
 import org.apache.spark.{
   ExceptionFailure,
   ExecutorLostFailure,
@@ -65,7 +65,9 @@ private[query] final class RepeatedFetches(context: SparkContext, watchOf: Prope
     rows = stage.watch.shuffleReads.ofAnotherAttempt(stage.work, task.taskInfo.partitionId, stage.meanRows)
     if rows > 0
   } {
-    if (stage.watch.listener.grant(rows, FetchReason.Recovery)) stage.granted(task.taskInfo.taskId) = rows
+    val (work, partitions) = (Work.ShuffleReader(stage.work), Seq(task.taskInfo.partitionId))
+    if (stage.watch.ledger.grant(work, partitions, rows, FetchReason.Recovery))
+      stage.granted(task.taskInfo.taskId) = rows
     else if (stage.mistake.nonEmpty) stage.mistake.foreach(new SparkSchedulerState(context).failStage(task.stageId, _))
     else {
       val reason =
@@ -82,7 +84,7 @@ private[query] final class RepeatedFetches(context: SparkContext, watchOf: Prope
       val attempt =
         ShuffleReads.Attempt(metrics.fold(0L)(_.recordsRead), isKnown = !task.reason.isInstanceOf[ExecutorLostFailure])
       val repeated = stage.watch.shuffleReads.add(stage.work, task.taskInfo.partitionId, attempt)
-      stage.watch.fetchedAgain(repeated - stage.granted.remove(task.taskInfo.taskId).getOrElse(0L))
+      stage.watch.ledger.fetchedAgain(repeated - stage.granted.remove(task.taskInfo.taskId).getOrElse(0L))
       if (task.reason != Success) stage.watch.listener.sent(0, metrics.fold(0L)(_.remoteBytesRead))
     }
 }

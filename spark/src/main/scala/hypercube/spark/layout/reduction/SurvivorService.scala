@@ -6,10 +6,9 @@ import scala.collection.mutable
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.layout.KeySelection
 import hypercube.core.report.{JoinReport, RetryBudgetExhaustedException}
 import hypercube.spark.layout.{LayoutCost, LayoutGeneration, SurvivorLocation}
-import hypercube.spark.ledger.{FetchReason, LayoutBudget, QueryListener}
+import hypercube.spark.ledger.{FetchReason, LayoutBudget, QueryListener, Work}
 import hypercube.spark.runtime.{DriverRequest, FailureReply, MessageSerializer, RequestHandler}
 
 /**
@@ -26,8 +25,8 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
   private var noted = Vector.empty[JoinReport.Event]
   private var hasEstimate = false
 
-  /** The rows that tasks have fetched from shards on other executors, by atom, keys and shard. */
-  private val fetched = mutable.Set.empty[(Int, KeySelection, Int)]
+  /** Stands for the plan's present run, in the query's ledger. */
+  private var planRun: AnyRef = new Object
 
   def events: Seq[JoinReport.Event] = synchronized(noted)
 
@@ -42,20 +41,23 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
     }
   }
 
-  /** Charges the query for a fetch outside any block, and says whether it may go ahead. */
-  def grant(rows: Long, reason: FetchReason): Boolean = synchronized((listener, hasEstimate)) match {
-    case (Some(query), true) => query.grant(rows, reason)
-    case (query, _) =>
-      query.foreach(_.moved(rows))
-      true
-  }
+  /** Charges the query for gathering a scan outside any block, and says whether that may go ahead. */
+  def grantLookup(scan: Int, rows: Long): Boolean = grant(Work.Lookups, Seq(scan), rows, FetchReason.Planned)
+
+  private def grant(work: AnyRef => Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean =
+    synchronized((listener, hasEstimate, planRun)) match {
+      case (Some(query), true, run) => query.grant(work(run), partitions, rows, reason)
+      case (query, _, _) =>
+        query.foreach(_.moved(rows))
+        true
+    }
 
   /** It forgets the listener too, which may refer to the plan whose end frees this service. */
   def release(): Unit = {
     synchronized {
       latest = None
       listener = None
-      fetched.clear()
+      planRun = new Object
       budget = new LayoutBudget
     }
     reduction.release()
@@ -72,9 +74,8 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
         run.generation.cutOff(reason, Seq(executor))
       }
     case DriverRequest.ChargeShards(atom, keys, shards, rows) =>
-      val isRecovery = synchronized(
-        shards.map(shard => fetched.add((atom, keys, shard))).contains(false) || noted.nonEmpty)
-      if (grant(rows, if (isRecovery) FetchReason.Recovery else FetchReason.Placement)) ()
+      val cause = if (events.nonEmpty) FetchReason.Recovery else FetchReason.Placement
+      if (grant(Work.Shards(_, atom, keys), shards, rows, cause)) ()
       else {
         val reason = "Fetching the rows of a lost executor once more would shuffle over 1.5 times the estimate"
         FailureReply(MessageSerializer.write(new RetryBudgetExhaustedException(reason)))

@@ -7,7 +7,7 @@ import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.cell.CellAccount
 import hypercube.spark.layout.{KeyPlacement, ShardPartitioning}
-import hypercube.spark.ledger.{JoinProgress, LookupLedger, ProbedBlock, QueryListener}
+import hypercube.spark.ledger.{JoinProgress, ProbedBlock, QueryListener}
 import hypercube.spark.logical.MultiJoin
 import hypercube.spark.logical.scans.NumberedScan
 import hypercube.spark.runtime.{DriverRuntime, ExecutorCommand}
@@ -75,8 +75,8 @@ private[spark] final class Survivors private[spark] (
     scanOf(scan, atom, rdd(atom, reading, Seq(ShardGroup(shards)), lookup.map(_._2)), SinglePartition)
   }
 
-  private def openLookup(scan: NumberedScan, atom: Int): (CellAccount, LookupLedger) = {
-    val (id, ledger) = (runtime.scheduler.newShuffleId(), new LookupLedger(service, runtime.scheduler))
+  private def openLookup(scan: NumberedScan, atom: Int): (CellAccount, LookupHandler) = {
+    val (id, ledger) = (runtime.scheduler.newShuffleId(), new LookupHandler(service, runtime.scheduler))
     runtime.open(id, ledger)
     lease.onRelease(runtime.tell(ledger.drop(), ExecutorCommand.Drop(id)))
     (CellAccount(id, None, mayBeLost = true, scan.number, counts(atom).rows), ledger)
@@ -146,7 +146,7 @@ private[spark] final class Survivors private[spark] (
       atom: Int,
       reading: SurvivorReading,
       groups: Seq[ShardGroup],
-      ledger: Option[LookupLedger] = None): RDD[ColumnarRows] = {
+      ledger: Option[LookupHandler] = None): RDD[ColumnarRows] = {
     val located = groups.map { group =>
       group -> group.shards.headOption.filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0).map {
         shard =>

@@ -20,7 +20,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  *
  * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
  */
-private[ledger] abstract class GatheringLedger(mayBeLost: Boolean, scheduler: SparkSchedulerState)
+private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: SparkSchedulerState)
     extends RequestHandler {
 
   /** If a task's own failures use up the reserve, the first of them says more than that. */
@@ -59,7 +59,7 @@ private[ledger] abstract class GatheringLedger(mayBeLost: Boolean, scheduler: Sp
   private var isRedirecting = false
 
   /** Charges a fetch unless it would pass 1.5 times the estimate, and says whether it did. */
-  protected def charge(reader: Long, rows: Long, isRepeated: Boolean): Boolean
+  protected def charge(reader: Long, input: Int, rows: Long): Boolean
 
   /** Is told of each fetch that has ended. */
   protected def fetched(bytes: Long): Unit = ()
@@ -84,7 +84,7 @@ private[ledger] abstract class GatheringLedger(mayBeLost: Boolean, scheduler: Sp
         if (!served(reader) && redirector.redirect(task, holders)) false
         // A third fetch of one input would take what is in reserve for the others.
         else if (earlier >= 2 && redirect(task, holders)) false
-        else if (charge(reader, rows, isRepeated = earlier > 0)) {
+        else if (charge(reader, input, rows)) {
           served += reader
           fetches((reader, input)) += 1
           fetchers(input) += task.executor
@@ -120,7 +120,7 @@ private[ledger] abstract class GatheringLedger(mayBeLost: Boolean, scheduler: Sp
   protected def forgetReaders(): Unit = synchronized(Seq(failures, dataErrors, fetches).foreach(_.clear()))
 
   private def redirect(task: TaskPlace, executors: Set[String]): Boolean = {
-    val isSent = detours < GatheringLedger.MostDetours && redirector.redirect(task, executors)
+    val isSent = detours < GatheringHandler.MostDetours && redirector.redirect(task, executors)
     isRedirecting ||= isSent
     isSent
   }
@@ -132,7 +132,7 @@ private[ledger] abstract class GatheringLedger(mayBeLost: Boolean, scheduler: Sp
   }
 }
 
-private[ledger] object GatheringLedger {
+private[ledger] object GatheringHandler {
 
   /** Two ledgers of one task may want it on different executors, and would send it to and fro for ever. */
   private val MostDetours = 32

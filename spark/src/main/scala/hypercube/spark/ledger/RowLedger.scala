@@ -1,0 +1,177 @@
+package hypercube.spark.ledger
+
+import java.util.concurrent.atomic.{AtomicLong, AtomicReference}
+
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import hypercube.core.report.{QueryEstimate, ScanEstimate}
+import hypercube.core.report.RetryBudgetExhaustedException
+
+/**
+ * Holds the rows that a query moves to 1.5 times its estimate. It counts those outside the query's blocks. Each block holds
+ * itself to 1.5 times its own estimate, and what the rest of the estimate cannot pay for is borrowed from the blocks.
+ *
+ * Nothing is refused before a fault, and nor is a second fetch of the planned rows. Those can pass the estimate only by a
+ * mistake in a bound, which must not make a query impossible to run, or one loss fatal.
+ *
+ * @param statements None unless the query is watched
+ */
+private[spark] final class RowLedger(val limit: RowLimit, val statements: Option[QueryLedger]) {
+  private val followed: AtomicReference[Vector[JoinProgress]] = new AtomicReference(Vector.empty)
+  private val rowsAfterJoins: AtomicReference[RowEstimate] = new AtomicReference(RowEstimate.Zero)
+  @volatile private var hasTold: Boolean = false
+
+  /** By operator. */
+  private val exchangeRows: mutable.Map[Int, Long] = mutable.Map.empty
+  private val grantedPartitions: mutable.Map[Work, mutable.BitSet] = mutable.Map.empty
+  private val limitedShuffles, storedShuffles: mutable.Set[Int] = mutable.Set.empty
+  private var counted, planned, unplanned, borrowed: Long = 0L
+  private var hasMetAFault: Boolean = false
+
+  private val exchangeBytes: TrieMap[Int, Long] = TrieMap.empty
+  private val otherBytes, laidOutRows: AtomicLong = new AtomicLong
+
+  /**
+   * Counts rows that are about to move, and returns true; or refuses them, and counts nothing. It throws if they would
+   * pass the query's limit.
+   *
+   * @param partitions of the work. If any has been granted before, the rows are a recovery, whatever the reason
+   */
+  def grant(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean = work match {
+    case exchange: Work.Exchange =>
+      chargeAhead(exchange, rows)
+      withTerms { terms =>
+        val isGranted = take(rows - exchangeRows.getOrElse(exchange.operator, 0L), reason, terms)
+        if (isGranted) exchangeRows(exchange.operator) = rows
+        isGranted
+      }
+    case _ =>
+      withTerms { terms =>
+        val earlier = grantedPartitions.getOrElseUpdate(work, mutable.BitSet.empty)
+        val isGranted = take(rows, if (partitions.exists(earlier)) FetchReason.Recovery else reason, terms)
+        if (isGranted) earlier ++= partitions
+        isGranted
+      }
+  }
+
+  /** For a step that the query cannot do without, so a refusal fails the query. */
+  def grantOrFail(exchange: Work.Exchange, rows: Long, networkBytes: Long): Unit = {
+    if (!grant(exchange, Nil, rows, FetchReason.Planned)) throw spentOnRecovery
+    exchangeBytes(exchange.operator) = networkBytes
+  }
+
+  /** Keeps so many rows for blocks that run again, which count them as they move. False if they cannot be afforded. */
+  def setAside(rows: Long): Boolean = withTerms(_.forall { terms =>
+    val isCovered = rows == 0 || covers(rows, isWithinTwoFetches = false, terms)
+    if (isCovered) borrowed -= rows
+    isCovered
+  })
+
+  /** Counts rows that have moved without a grant. A negative number takes back granted rows that did not move. */
+  def moved(rows: Long): Unit = synchronized(counted += rows)
+
+  /** Corrects the grant of a task that has ended by what it really fetched again from Spark's shuffles. */
+  def fetchedAgain(rowsBeyondGrant: Long): Unit = if (rowsBeyondGrant != 0) withTerms { terms =>
+    counted += rowsBeyondGrant
+    unplanned += rowsBeyondGrant
+    if (rowsBeyondGrant > 0) terms.foreach(covers(0, unplanned <= planned, _))
+  }
+
+  /** Counts the second copy of a shuffle's input, once for all its readers. */
+  def storedTwice(shuffle: Int, rows: Long): Unit = synchronized(if (storedShuffles.add(shuffle)) counted += rows)
+
+  /** Counts the rows of a layout that was built for the query, and bytes that are no exchange's and no block's. */
+  def sent(rowsOfLayout: Long, networkBytes: Long): Unit = {
+    laidOutRows.addAndGet(rowsOfLayout)
+    otherBytes.addAndGet(networkBytes)
+  }
+
+  def otherRows: Long = synchronized(counted)
+  def layoutRows: Long = laidOutRows.get
+  def networkBytes: Long = exchangeBytes.values.sum + otherBytes.get + blocks.map(_.networkBytes).sum
+
+  def blocks: Vector[JoinProgress] = followed.get
+
+  def follow(block: JoinProgress): Unit = {
+    followed.updateAndGet(_ :+ block)
+    statement.foreach(_.follow(block))
+  }
+
+  /** Takes back a block that has moved no row. */
+  def forget(block: JoinProgress): Unit = followed.updateAndGet(_.diff(Seq(block)))
+
+  /** The one that this thread works for. */
+  def statement: Option[StatementLedger] = statements.flatMap(_.current)
+
+  def addRowsAfterJoins(bound: RowEstimate): Unit = rowsAfterJoins.updateAndGet(_ + bound)
+
+  /** The estimate is about to be told, for the first time or with more blocks. This throws if the query cannot keep to it. */
+  def commit(): Unit = {
+    statement.foreach(_.enforce())
+    if (!withTerms(take(0, FetchReason.Planned, _))) throw spentOnRecovery
+    limit.charge(blocks.map(_.takeCharge()).sum)
+    hasTold = true
+  }
+
+  def estimate(fallbacks: Seq[String], scans: Seq[ScanEstimate]): QueryEstimate = {
+    val estimated = blocks.flatMap(block => block.estimate.map(block -> _))
+    val rows = estimated.toMap.transform((_, block) => block.rows)
+    val bound = statements.flatMap(_.beyond(rows)).map(_ + RowEstimate.exactly(rows.values.sum.toDouble))
+    new QueryEstimate(
+      estimated.map(_._2).asJava,
+      fallbacks.asJava,
+      scans.asJava,
+      bound.map(_.told).toJava,
+      rowsAfterJoins.get.told)
+  }
+
+  /** Holds an exchange against its statement's bound, and against the limit. Either may throw. */
+  private def chargeAhead(exchange: Work.Exchange, rows: Long): Unit = exchange match {
+    case Work.Shuffle(operator, feedsAJoin) =>
+      if (feedsAJoin) statement.foreach(_.spend(operator, rows))
+      limit.charge(if (synchronized(limitedShuffles.add(operator))) rows else 0)
+    case Work.Copies(operator) => if (rows > 0) statement.foreach(_.spend(operator, rows))
+  }
+
+  /** Runs under the lock. The terms are read outside it, and are None while there is no estimate to keep to. */
+  private def withTerms[T](change: Option[RowLedger.Terms] => T): T = {
+    val terms = Option.when(hasTold) {
+      val told = estimate(Nil, Nil)
+      RowLedger.Terms(told.rows - told.blockRows + told.rowsAfterJoins, blocks)
+    }
+    synchronized(change(terms))
+  }
+
+  private def take(rows: Long, reason: FetchReason, terms: Option[RowLedger.Terms]): Boolean = {
+    hasMetAFault ||= reason == FetchReason.Recovery
+    val (morePlanned, moreUnplanned) = if (reason == FetchReason.Planned) (rows, 0L) else (0L, rows)
+    val isWithinTwoFetches = unplanned + moreUnplanned <= planned + morePlanned
+    val isGranted = terms.forall(covers(rows, isWithinTwoFetches, _)) || !hasMetAFault
+    if (isGranted) {
+      counted += rows
+      planned += morePlanned
+      unplanned += moreUnplanned
+    }
+    isGranted
+  }
+
+  private def covers(rows: Long, isWithinTwoFetches: Boolean, terms: RowLedger.Terms): Boolean = {
+    def lacking = counted + rows - (1.5 * terms.estimatedRows).floor.toLong - borrowed
+    isWithinTwoFetches || {
+      for (block <- terms.blocks if lacking > 0) borrowed += block.lend(lacking)
+      lacking <= 0
+    }
+  }
+
+  private def spentOnRecovery: RetryBudgetExhaustedException = new RetryBudgetExhaustedException(
+    "So many rows have been fetched again that the query's next step would pass 1.5 times its estimate. Run it again.")
+}
+
+private object RowLedger {
+
+  /** @param estimatedRows the part of the query's estimate that is no block's */
+  private final case class Terms(estimatedRows: Long, blocks: Seq[JoinProgress])
+}
