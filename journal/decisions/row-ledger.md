@@ -3,7 +3,7 @@
 ## The problem
 
 Moved rows were counted in `OtherRows`, `QueryLedger`, `RowLimit`, `JoinLedger`, `BroadcastLedger`, `SingleCellLedger`, `LookupLedger`, `ProbedBlock` and `ChargeBroadcasts`,
-and in seven more fields of `QueryStats`. Reading one of Spark's shuffles took four calls, in an order that the caller had to know. Three classes each worked out whether a fetch was a repeat.
+and in several more fields of `QueryStats`. Reading one of Spark's shuffles took four calls, in an order that the caller had to know. Several classes each worked out whether a fetch was a repeat.
 A new way to move rows had to find all of these, which is why probes have none and are not allowed on a cluster. Several accounts also go by Spark's tasks, and a job that runs without them would go uncounted.
 
 ## The design
@@ -17,7 +17,7 @@ Each query has a `RowLedger`. Whatever is about to move rows calls `grant(work, 
 | `Lookups` | The scans that one task gathers outside a cell | Is a recovery |
 | `ShuffleReader`, `StoredRows` | Those that are computed again | They are recoveries from the start |
 
-The rules for granting are those of `OtherRows`, unchanged. The ledger refers to no session, plan or `QueryStats`, so a handler may hold it without keeping a plan's scratch data alive.
+The rules for granting are those of `OtherRows`, unchanged. The ledger refers to no session, plan or `QueryStats`, except through the callback of a limit.
 
 Two things changed, both on purpose.
 
@@ -26,7 +26,10 @@ Two things changed, both on purpose.
 
 ## What remains
 
-Take the steps in this order. Each can land by itself.
+`OtherRows` and `LookupLedger` are gone, and seven accounts remain. Take the steps in this order. Each can land by itself.
+
+A block's handler lives until its plan is collected, and a limit's callback is a program's code, which may refer to that plan. So a handler that holds the ledger
+could keep the plan's scratch data for ever. That is why the blocks' budgets have not moved yet. Have the handler let go of the limit when the watch closes, or let `QueryContext` release both.
 
 | Step | Design | Take care |
 |---|---|---|
