@@ -36,7 +36,7 @@ private object RefuseRoundedPivotValues extends Rule[LogicalPlan] with AliasHelp
     case (row: CreateNamedStruct, StructType(fields)) => row.valExprs.lazyZip(fields.map(_.dataType)).foreach(check)
     case _ =>
       val cast = Cast(value, column, Some(conf.sessionLocalTimeZone))
-      if (value.foldable && NullIfRounded.below(cast).exists(_.isRounded(value.eval()))) {
+      if (value.foldable && CastLoss.of(cast).in(value.eval()).isDefined) {
         throw new CodedException(
           ErrorCode.BAD_SQL,
           s"The PIVOT's value ${value.sql} would be rounded to its column's type, ${column.sql}. Leave it out, or cast the column.")

@@ -53,7 +53,7 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
 
   /** A quotient may lose places here, but an account number must not become its neighbour. */
   private def asDouble(column: Attribute): NamedExpression =
-    Alias(cast(Unrounded(column, DoubleType, checksOnlyLarge = true), DoubleType), column.name)()
+    Alias(Unrounded.below(cast(column, DoubleType), ignoresFraction = true), column.name)()
 
   private def withDoublesOf(anchor: LogicalPlan, step: LogicalPlan): LogicalPlan = {
     val isWidened = ImplicitCast.columnsOf(anchor).map(ImplicitCast.operandOf(_).isInstanceOf[Unrounded])
@@ -69,15 +69,10 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
         val cells = stack.children.tail.zipWithIndex
         val width = (cells.size - 1) / rows + 1
         val types = cells.groupMap(_._2 % width)(_._1).transform { (_, column) =>
-          commonType(column).collect {
-            case common: NumericType if column.exists(isResult) =>
-              if (Unrounded.mayRound(column.map(_.dataType), common)) DoubleType else common
-          }
+          commonType(column).filter(_.isInstanceOf[NumericType] && column.exists(isResult))
         }
-        def checked(cell: Expression, to: DataType): Expression =
-          if (!isResult(cell) && Unrounded.mayRound(cell.dataType, to)) Unrounded(cell, to) else cell
         Stack(stack.children.head +: cells.map { case (cell, at) =>
-          types(at % width).fold(cell)(to => cast(checked(cell, to), to))
+          types(at % width).filter(_ != cell.dataType).fold(cell)(cast(cell, _))
         })
       case _ => stack
     }
@@ -85,6 +80,5 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
   private def commonType(values: Seq[Expression]): Option[DataType] =
     TypeCoercion.findWiderCommonType(values.map(_.dataType))
 
-  private def cast(value: Expression, to: DataType): Expression =
-    if (value.dataType == to) value else Cast(value, to, Some(conf.sessionLocalTimeZone))
+  private def cast(value: Expression, to: DataType): Cast = Cast(value, to, Some(conf.sessionLocalTimeZone))
 }

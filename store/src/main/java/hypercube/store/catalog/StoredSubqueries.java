@@ -8,10 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.spark.sql.catalyst.expressions.Alias;
-import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Cast;
-import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
@@ -23,12 +20,10 @@ import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Offset;
-import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.Window;
-import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -50,9 +45,6 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     /** These choose only among texts that a collation makes equal. */
     private static final List<Class<?>> KEEP_ONE_SPELLING = List.of(Distinct.class, Intersect.class, Except.class);
 
-    /** The extension's DerivedValues reads this, since how a decimal is compared depends on how it was computed. */
-    private static final TreeNodeTag<LogicalPlan> STORED_FROM = new TreeNodeTag<>("hypercube.storedFrom");
-
     /** A written cast may round where an implicit one may not, but Spark's canonical form is the same for both. */
     private record Meaning(LogicalPlan canonical, List<Boolean> areCastsImplicit) {
         static Meaning of(LogicalPlan plan) {
@@ -70,20 +62,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     private final Map<Meaning, LogicalRDD> stored = new HashMap<>();
 
     private StoredSubqueries(LogicalPlan statement) {
-        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll()).stream()
-                .map(StoredSubqueries::belowCasts)
-                .toList();
-    }
-
-    /** Spark's casts for an IN may round. They stay in the statement, so that the comparison can be made exact. */
-    private static LogicalPlan belowCasts(LogicalPlan subquery) {
-        boolean onlyCasts = subquery instanceof Project casts
-                && casts.output().size() == casts.child().output().size()
-                && casts.projectList()
-                        .forall(column -> !((Expression) column)
-                                .exists(part ->
-                                        !(part instanceof Alias || part instanceof Cast || part instanceof Attribute)));
-        return onlyCasts ? subquery.children().head() : subquery;
+        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
     }
 
     static LogicalPlan in(LogicalPlan plan) {
@@ -112,9 +91,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
             boolean twice = ClusterModel.of(spark.sparkContext()).canLoseExecutors();
             return ReplicatedCheckpoint.of(Dataset.ofRows(spark, plan), twice);
         });
-        LogicalPlan standIn = StandIn.of(plan, rows.newInstance());
-        standIn.setTagValue(STORED_FROM, plan);
-        return standIn;
+        return StandIn.of(plan, rows.newInstance());
     }
 
     private static List<LogicalPlan> stepsOf(LogicalPlan plan) {
