@@ -1,13 +1,14 @@
 package hypercube.spark;
 
+import static org.apache.commons.lang3.exception.ExceptionUtils.getStackTrace;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.math.BigDecimal;
 import java.util.List;
+import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
@@ -18,8 +19,10 @@ import org.apache.spark.sql.types.DecimalType;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
 
 /** The first three accounts are one double. */
@@ -139,33 +142,16 @@ class TextAndDecimalsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            SELECT d FROM wide UNION ALL SELECT f FROM wide
-            SELECT f + 0.001 FROM wide UNION ALL SELECT f * 2 FROM wide UNION ALL SELECT d::DECIMAL(38, 2) FROM wide
-            SELECT coalesce(if(id = 1, 0.001, f * 2), d::DECIMAL(38, 2)) FROM wide
-            SELECT x::DECIMAL(9, 4) FROM (SELECT f + 0.001 AS x FROM wide UNION SELECT f * 2 FROM wide) UNION SELECT 1::DECIMAL(38, 2)
-            SELECT coalesce(round(if(id = 1, 0.0011, f * 2), 3), d::DECIMAL(38, 2)) FROM wide
-            SELECT coalesce(if(id = 1, 0.001, f * 2) + 1, d::DECIMAL(38, 2)) FROM wide
-            SELECT coalesce(if(id = 1, to_number('1.001', '9.999'), f * 2), d::DECIMAL(38, 2)) FROM wide
-            WITH RECURSIVE r(n, x) AS (SELECT 1, 1::DECIMAL(38) UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r
-            SELECT map_contains_key(map(array(d), 7), array(f)) FROM wide
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.4'))
             SELECT * FROM (SELECT array(d) AS a, id FROM wide) PIVOT (max(id) FOR a IN (array(1.4)))
-            SELECT d FROM wide INTERSECT SELECT f FROM wide
-            SELECT d FROM wide EXCEPT SELECT f FROM wide
-            SELECT coalesce(d, 1.4) FROM wide
-            SELECT CASE WHEN id = 1 THEN f ELSE d END FROM wide
-            SELECT greatest(d, f, f) FROM wide
-            SELECT array(d, f) FROM wide
-            SELECT array_contains(array(d), f) FROM wide
-            SELECT if(id = 1, array(struct(f AS x)), array(struct(d AS x))) FROM wide
-            SELECT array(d) IN (array(f)) FROM wide
-            SELECT id FROM wide WHERE array(d) IN (SELECT array(f) FROM wide)
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.4))
             SELECT * FROM wide PIVOT (max(f) FOR (d, id) IN ((1, 1.4) AS x))
-            SELECT v FROM wide UNPIVOT (v FOR k IN (d, f))
-            VALUES 1.4, 12345678901234567890123456789012345678
             SELECT acct FROM t UNION SELECT text FROM t
             SELECT coalesce(text, acct) FROM t
+            SELECT lag(d, 1, 1.4) OVER (ORDER BY id) FROM wide
+            SELECT acct - text FROM t
+            SELECT '1' UNION ALL SELECT 1::DECIMAL(20) UNION ALL SELECT acct FROM t
+            SELECT a = acct FROM (SELECT acct, coalesce(string(id), id::DECIMAL(20)) AS a FROM t)
             """)
     void aValueThatTheCommonTypeWouldChangeIsRefused(String sql) {
         var refusal = assertThrows(Exception.class, () -> rows(sql), sql);
@@ -174,28 +160,28 @@ class TextAndDecimalsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
-            SELECT d FROM wide UNION SELECT f * 10 FROM wide;              [[null], [0], [1], [2], [14], [15]]
-            SELECT coalesce(d, 1.4) FROM wide WHERE id < 3;                [[0], [1], [2]]
-            SELECT greatest(d, f - 1) FROM wide;                           [[null], [0], [1], [2]]
-            SELECT least(d, (SELECT max(f) + 1 FROM wide u WHERE u.id = wide.id)) FROM wide; [[null], [0], [1], [2]]
+            SELECT d FROM wide UNION SELECT f * 10 FROM wide;              [[null], [0.0], [1.0], [2.0], [14.0], [15.0]]
+            SELECT coalesce(d, 1.4) FROM wide WHERE id < 3;                [[0.0], [1.0], [2.0]]
+            SELECT greatest(d, f - 1) FROM wide;                           [[null], [0.0], [1.0], [2.0]]
+            SELECT least(d, (SELECT max(f) + 1 FROM wide u WHERE u.id = wide.id)) FROM wide; [[null], [0.0], [1.0], [2.0]]
             SELECT coalesce(d, f) > 0.6 FROM wide GROUP BY coalesce(d, f); [[null], [false], [true], [true]]
-            SELECT if(id = 1, f * 0.99, d::DECIMAL(38, 2)) FROM wide;      [[null], [0.00], [1.39], [2.00]]
-            SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.97], [2.00]]
+            SELECT if(id = 1, f * 0.99, d::DECIMAL(38, 2)) FROM wide;      [[null], [0.000], [1.386], [2.000]]
+            SELECT max(d::DECIMAL(38, 2)) FROM wide UNION SELECT avg(f) FROM wide; [[0.96667], [2.00000]]
             SELECT map(d, 7)[1.4], map(d, 7)[f], map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.0', NULL)); [[1,3]]
             SELECT map(1, 7)[int(f)] FROM wide WHERE id = 1;               [[7]]
-            SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.39]]
+            SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.386]]
             SELECT map(d, 7)['1.0'], map(array(d), 7)[array(1.0)] FROM wide WHERE id = 1; [[7,7]]
-            SELECT coalesce(max_by(f * 0.99, f + 0.001), 1::DECIMAL(38, 2)) FROM wide; [[1.49]]
-            SELECT coalesce(percentile_approx(f * 0.99, 0.999), 1::DECIMAL(38, 2)) FROM wide; [[1.49]]
-            SELECT coalesce(nvl(f * 0.99, 0.5000)::DECIMAL(9, 4) + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.39]]
+            SELECT coalesce(max_by(f * 0.99, f + 0.001), 1::DECIMAL(38, 2)) FROM wide; [[1.485]]
+            SELECT coalesce(percentile_approx(f * 0.99, 0.999), 1::DECIMAL(38, 2)) FROM wide; [[1.485]]
+            SELECT coalesce(nvl(f * 0.99, 0.5000)::DECIMAL(9, 4) + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.3860]]
             VALUES (map_contains_key(map(1.4, 1), 1::DECIMAL(38))), (map_contains_key(map(1.0, 1), 1::DECIMAL(38))); [[false], [true]]
-            SELECT 1.4 * 0.99 UNION SELECT 1.5 UNION SELECT 2::DECIMAL(38, 2); [[1.39], [1.50], [2.00]]
+            SELECT 1.4 * 0.99 UNION SELECT 1.5 UNION SELECT 2::DECIMAL(38, 2); [[1.386], [1.500], [2.000]]
             SELECT round(nvl(f, d)), coalesce(f, d)::DECIMAL(9) FROM wide WHERE id = 2; [[2,2]]
             SELECT map_contains_key(map(1.4, 1), d) FROM wide GROUP BY 1;  [[null], [false]]
             SELECT coalesce(d, '0.1') FROM wide;                           [[0.0], [0.1], [1.0], [2.0]]
-            SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.466667]]
+            SELECT if(id = 1, f / 3.0000001, d / 3) FROM wide WHERE id = 1; [[0.4666666511]]
             """)
     void otherValuesPass(String sql, String expected) {
         assertEquals(expected, rows(sql), sql);
@@ -253,30 +239,141 @@ class TextAndDecimalsTest {
         assertDoesNotThrow(() -> rows(sql), "It failed");
     }
 
-    @Test
-    @KnownIssue(name = "wide-decimal-still-rounded", failsWith = "It was rounded")
-    void aValueThatSharedAnArrayWithAProductIsNotRounded() {
-        String sql = "SELECT nvl(array(0.001, f * 2)[0] + 1, d::DECIMAL(38, 2)) FROM wide";
-        var refusal = assertThrows(Exception.class, () -> rows(sql), "It was rounded");
-        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT d FROM wide UNION ALL SELECT f FROM wide; [[null], [null], [0.0], [0.0], [1.0], [1.4], [1.5], [2.0]]
+            SELECT f + 0.001 FROM wide UNION ALL SELECT f * 2 FROM wide UNION ALL SELECT d::DECIMAL(38, 2) FROM wide; [[null], [null], [null], [0.000], [0.000], [0.001], [1.000], [1.401], [1.501], [2.000], [2.800], [3.000]]
+            SELECT coalesce(if(id = 1, 0.001, f * 2), d::DECIMAL(38, 2)) FROM wide; [[null], [0.000], [0.001], [3.000]]
+            SELECT x::DECIMAL(9, 4) FROM (SELECT f + 0.001 AS x FROM wide UNION SELECT f * 2 FROM wide) UNION SELECT 1::DECIMAL(38, 2); [[null], [0.0000], [0.0010], [1.0000], [1.4010], [1.5010], [2.8000], [3.0000]]
+            SELECT coalesce(round(if(id = 1, 0.0011, f * 2), 3), d::DECIMAL(38, 2)) FROM wide; [[null], [0.000], [0.001], [3.000]]
+            SELECT coalesce(if(id = 1, 0.001, f * 2) + 1, d::DECIMAL(38, 2)) FROM wide; [[null], [1.000], [1.001], [4.000]]
+            SELECT coalesce(if(id = 1, to_number('1.001', '9.999'), f * 2), d::DECIMAL(38, 2)) FROM wide; [[null], [0.000], [1.001], [3.000]]
+            SELECT map_contains_key(map(array(d), 7), array(f)) FROM wide; [[false], [false], [true], [true]]
+            SELECT d FROM wide INTERSECT SELECT f FROM wide; [[null], [0.0]]
+            SELECT d FROM wide EXCEPT SELECT f FROM wide; [[1.0], [2.0]]
+            SELECT coalesce(d, 1.4) FROM wide; [[0.0], [1.0], [1.4], [2.0]]
+            SELECT CASE WHEN id = 1 THEN f ELSE d END FROM wide; [[null], [0.0], [1.4], [2.0]]
+            SELECT greatest(d, f, f) FROM wide; [[null], [0.0], [1.4], [2.0]]
+            SELECT string(array(d, f)) FROM wide WHERE id = 1; [[[1.0, 1.4]]]
+            SELECT array_contains(array(d), f) FROM wide; [[null], [false], [false], [true]]
+            SELECT if(id = 1, array(struct(f AS x)), array(struct(d AS x)))[0].x FROM wide; [[null], [0.0], [1.4], [2.0]]
+            SELECT array(d) IN (array(f)) FROM wide; [[false], [false], [true], [true]]
+            SELECT id FROM wide WHERE array(d) IN (SELECT array(f) FROM wide); [[0], [3]]
+            SELECT v FROM wide UNPIVOT (v FOR k IN (d, f)); [[0.0], [0.0], [1.0], [1.4], [1.5], [2.0]]
+            SELECT nvl(array(0.001, f * 2)[0] + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[1.001]]
+            SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[1.386]]
+            SELECT nvl(transform(array(f + 0.001), x -> x * 0.99)[0], d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[1.38699]]
+            SELECT if(id > 1, d::DECIMAL(38, 2), greatest(f * 0.913, 0.005) + f) FROM wide; [[null], [0.0050], [2.0000], [2.6782]]
+            SELECT 1::DECIMAL(38, 2) UNION ALL SELECT sum(if(id > 0, f * 0.913, f + 0.001)) - sum(f) FROM wide; [[-0.2513], [1.0000]]
+            SELECT coalesce(f, d) FROM wide GROUP BY d, f::DECIMAL(38), 1; [[null], [0.0], [1.4], [1.5]]
+            SELECT CASE WHEN id = 0 THEN '0' ELSE f::DECIMAL(18, 2) / 3::DECIMAL(18) END > 0.46666666666666666 FROM wide WHERE id < 2; [[false], [true]]
+            SELECT coalesce(acct, '12345678901234567899') FROM t WHERE id > 1; [[12345678901234567892], [12345678901234567899]]
+            """)
+    void aCommonTypeKeepsEveryPlace(String sql, String expected) {
+        assertEquals(expected, rows(sql), sql);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            struct(f * 0.99 AS x, f + 0.001).x
-            transform(array(f + 0.001), x -> x * 0.99)[0]
+            VALUES 1.4, %s
+            SELECT %s UNION ALL SELECT 1.4
+            SELECT coalesce(%s, id + 0.4) FROM range(1)
+            SELECT array_position(array(%s), id + 0.4) FROM range(1)
+            SELECT %s + id > id + 0.4 FROM range(1)
+            SELECT id + 0.4 IN (SELECT %s) FROM range(1)
+            SELECT (%s + id) * 1.0000001 FROM range(1)
             """)
-    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "would be rounded to")
-    void aProductOutOfAStructOrALambdaIsRounded(String product) {
-        keepingDigitsFailsNoGoodQuery("SELECT nvl(%s, d::DECIMAL(38, 2)) FROM wide".formatted(product));
+    void aValueThatIsTooLargeForThosePlacesFails(String template) {
+        String sql = template.formatted("12345678901234567890123456789012345678");
+        for (Executable query : List.<Executable>of(() -> rows(sql), () -> rowsWithoutAnsi(sql))) {
+            String causes = getStackTrace(assertThrows(Exception.class, query, sql));
+            assertTrue(causes.contains("NUMERIC_VALUE_OUT_OF_RANGE"), causes);
+        }
     }
 
     @Test
-    void whatMeetsARoundedProductIsRoundedAlike() {
+    void aRecursionsStepIsNotRoundedToItsStart() {
+        String sql = "WITH RECURSIVE r(n, x) AS (SELECT 1, 1::%s UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r";
+        var refusal = assertThrows(AnalysisException.class, () -> rows(sql.formatted("DECIMAL(38)")));
+        assertEquals("CANNOT_MERGE_INCOMPATIBLE_DATA_TYPE", refusal.getCondition());
+        assertEquals("[[1.0], [1.4]]", rows(sql.formatted("DECIMAL(38, 1)")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"y + 0", "y - z + z", "y * 1", "y * z", "y * 1.00000", "y / z", "try_multiply(y, z)", "try_divide(y, z)"})
+    void arithmeticKeepsItsOperandsPlaces(String same) {
+        assertEquals("[[3]]", rows("""
+                WITH tiny AS (SELECT CAST(id * 1e-18 AS DECIMAL(38, 18)) AS y, 1::DECIMAL(38, 18) AS z FROM range(3))
+                SELECT count(*) FROM tiny WHERE y = %s""".formatted(same)));
+    }
+
+    @Test
+    void soDoesADataFrames() {
+        var tiny = mended.sql("SELECT CAST(1e-18 AS DECIMAL(38, 18)) AS y");
+        assertEquals(1, tiny.where(tiny.col("y").multiply(2).minus(tiny.col("y")).equalTo(tiny.col("y"))).count());
+    }
+
+    @Test
+    void aProductOfATinyValueIsNotRounded() {
         assertEquals("[[3]]", rows("""
                 WITH tiny AS (SELECT CAST(id * 1e-18 AS DECIMAL(38, 18)) AS y, y * 2 AS twice FROM range(3))
                 SELECT count(*) FROM tiny a JOIN tiny b USING (y)
                 WHERE y * 2 >= y AND b.twice >= y AND a.twice BETWEEN y AND 1"""));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            d >= 1.4;              (d >= 2)
+            '-1.4' < d;            (-2 < d)
+            d IN (1.4, 2.0, '3');  d IN (2,3)
+            """)
+    void aConstantTakesTheTypeOfAWideColumn(String condition, String expected) {
+        mended.table("wide").localCheckpoint().createOrReplaceTempView("stored");
+        String plan = "" + mended.sql("FROM stored WHERE " + condition).queryExecution().optimizedPlan();
+        assertTrue(plan.replaceAll("#\\d+", "").contains(expected), plan);
+    }
+
+    @Test
+    void aColumnIsNamedAsItIsWritten() {
+        assertEquals(
+                List.of("(acct = text)", "(acct > 1.5)", "(acct * 1.0000001)"),
+                List.of(mended.sql("SELECT acct = text, acct > '1.5', acct * 1.0000001 FROM t").columns()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            day >= '2026-03-10 12:00:00';                          time of day
+            '2026-03-10T00:00:01' = day;                           time of day
+            day IN ('2026-03-09', noon);                           time of day
+            day IN (SELECT '2026-03-10 12:00:00');                 time of day
+            day BETWEEN noon AND '2026-03-11';                     time of day
+            day = '2026-03-10 noon';                               ending
+            day = '2026-03-10 00:00:00+02:00';                     offset
+            day <= '2026-03-09 23:00:00-05:00';                    offset
+            day::TIMESTAMP_NTZ = '2026-03-10 00:00:00+02:00';      offset
+            day::TIMESTAMP >= '2026-03-10 00:00:00.000000001';     nanoseconds
+            """)
+    void aTextThatWouldLoseAPartOfItsTimeIsRefused(String condition, String part) {
+        for (boolean ansi : List.of(true, false)) {
+            var refusal = assertThrows(Exception.class, () -> onTheTenth(condition, ansi), condition);
+            assertTrue(refusal.getMessage().contains("would lose its " + part), refusal.getMessage());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "day = '2026-03-10 00:00:00'",
+                "day = '2026-03-10T00:00:00Z'",
+                "day IN ('2026-3-10', '2026-03-11')",
+                "day BETWEEN '2026-03-10' AND '2026-03-10 23:59:59'",
+                "noon >= day AND NOT day > noon",
+                "day = date(noon) AND day = to_date(noon) AND day = noon::DATE AND datediff(noon, day) = 0",
+                "day < timestamp(noon)",
+                "day::TIMESTAMP <= '2026-03-10 00:00:00.000000001'"
+            })
+    void aTimeWithOneReadingIsCompared(String condition) {
+        assertTrue(onTheTenth(condition, true) && onTheTenth(condition, false), condition);
     }
 
     @Test
@@ -341,15 +438,9 @@ class TextAndDecimalsTest {
     }
 
     @Test
-    @KnownIssue(name = "grouped-choice-is-rounded", failsWith = "It was rounded")
     void norIsAKeyThatItselfComparesWideDecimals() {
         String sql = "SELECT d = %1$s FROM wide WHERE id = 1 GROUP BY d, %1$s, CAST(%1$s AS DECIMAL(38))";
         assertEquals("[[false]]", rows(sql.formatted("if(d <= f, f, 0)")), "It was rounded");
-    }
-
-    @Test
-    void aGroupingKeyIsCheckedDespiteAnothersCast() {
-        aValueThatTheCommonTypeWouldChangeIsRefused("SELECT coalesce(f, d) FROM wide GROUP BY d, f::DECIMAL(38), 1");
     }
 
     @Test
@@ -370,32 +461,33 @@ class TextAndDecimalsTest {
             '2.0' IN (1, 2)
             2 IN (SELECT s FROM VALUES ('2.0') v(s))
             '3000000000' > 1
+            'a' IN ('a', 1) AND 'b' NOT IN ('a', 1)
+            ('2.0', 1) IN ((2, 1))
+            9007199254740993 NOT IN ('9007199254740992', 1.5)
             """)
-    @KnownIssue(name = "text-against-integer-without-ansi", failsWith = "as numbers")
     void aTextAndAnIntegerAreComparedAsNumbers(String condition) {
         assertEquals("[[true]]", rowsWithoutAnsi("SELECT " + condition), "as numbers");
     }
 
     @Test
-    @KnownIssue(name = "lone-point-is-not-zero", failsWith = "as its cast")
     void aLonePointComparesAsItsCastDoes() {
         assertEquals("[[true,true]]", rowsWithoutAnsi("SELECT int('.') = 0, '.' = 0"), "as its cast");
     }
 
+    /** The texts '1' and '1.4' share a group, and only one of them is greater than 1. */
     @Test
-    @KnownIssue(name = "grouped-cast-hides-operand", failsWith = "MISSING_AGGREGATION")
-    void aWholeTextIsComparedUnderAGroupingByItsCast() {
-        assertDoesNotThrow(() -> rowsWithoutAnsi("SELECT w > 1 FROM VALUES ('1'), ('2') v(w) GROUP BY w::INT"));
+    void aTextIsNoGroupingKeyBecauseItsCastIs() {
+        String sql = "SELECT %s > 1 FROM VALUES ('1'), ('1.4') v(w) GROUP BY w::INT";
+        var refusal = assertThrows(AnalysisException.class, () -> rowsWithoutAnsi(sql.formatted("w")));
+        assertEquals("MISSING_AGGREGATION", refusal.getCondition());
+        assertEquals("[[false]]", rowsWithoutAnsi(sql.formatted("w::INT")));
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = ';', textBlock = """
-            SELECT if(id > 1, d::DECIMAL(38, 2), greatest(f * 0.913, 0.005) + f) FROM wide
-            SELECT 1::DECIMAL(38, 2) UNION ALL SELECT sum(if(id > 0, f * 0.913, f + 0.001)) - sum(f) FROM wide
-            """)
-    @KnownIssue(name = "keeping-digits-fails-good-queries", failsWith = "would be rounded to")
-    void aProductChosenAgainstAFinerValueIsRounded(String sql) {
-        keepingDigitsFailsNoGoodQuery(sql);
+    private static boolean onTheTenth(String condition, boolean ansi) {
+        var session = LocalSpark.mendedSession(mended);
+        session.conf().set("spark.sql.ansi.enabled", ansi);
+        String row = "SELECT date_add(DATE '2026-03-10', int(id)) AS day, day || ' 12:00:00' AS noon FROM range(1)";
+        return session.sql("FROM (%s) WHERE %s".formatted(row, condition)).count() == 1;
     }
 
     private static String rowsWithoutAnsi(String sql) {

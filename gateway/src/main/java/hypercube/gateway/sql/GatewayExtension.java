@@ -1,6 +1,5 @@
 package hypercube.gateway.sql;
 
-import hypercube.spark.fixes.TextParameters;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.classic.SparkSession;
@@ -15,7 +14,6 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
         VariantGuard.install(extensions);
-        TextParameters.install(extensions);
         SessionCatalogGuard.refuseAllButViews(extensions);
         return BoxedUnit.UNIT;
     }

@@ -6,7 +6,6 @@ import hypercube.gateway.query.HostExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SparkFixesExtension;
-import hypercube.spark.fixes.TextParameters;
 import hypercube.spark.foreign.ForeignTablesExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
@@ -32,7 +31,6 @@ public final class GuestDriver {
         new ForeignTablesExtension().apply(extensions);
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
-        TextParameters.install(extensions);
         VariantGuard.install(extensions);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());

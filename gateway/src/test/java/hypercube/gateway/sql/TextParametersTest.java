@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code --param} keeps its digits where it meets a number, and stays text elsewhere. */
 class TextParametersTest {
@@ -157,9 +158,12 @@ class TextParametersTest {
             id * 900 = greatest(:low, :empty)
             acct = greatest(:acct, :low)
             code = least(:one, :half)
-            id = 1 AND least(:low, :high) = '1000'
+            id = 1 AND least(:low, :high) = '900'
+            id = 1 AND :low < :high AND :low BETWEEN :half AND :high AND array_max(array(:low, :high)) = :high
+            id * 950 BETWEEN (SELECT least(:low, :high)) AND round(greatest(trim(:low), :high))
+            id = 1 AND least(string(:low), :high) = '1000'
             """)
-    void leastAndGreatestOrderByValueWhereTheyMeetANumber(String condition) {
+    void numeralsAreOrderedByValue(String condition) {
         session.conf().set(SessionSettingsGuard.PARAMETER + "low", "900");
         session.conf().set(SessionSettingsGuard.PARAMETER + "high", "1000");
         onlyTheFirstRowMatches(condition);
@@ -256,7 +260,7 @@ class TextParametersTest {
         assertEquals("1 1112", column("SELECT id FROM whole ORDER BY id"));
         assertEquals("1112", column("SELECT a.id FROM whole a, parts, whole b WHERE a.d = part AND part = b.d"));
         session.sql("DELETE FROM whole WHERE d IN (FROM parts)");
-        session.sql("UPDATE whole SET d = 6.6 WHERE id = 1");
+        session.sql("UPDATE whole SET d = round(6.6) WHERE id = 1");
         assertEquals("7", column("SELECT d FROM whole"));
     }
 
@@ -287,20 +291,43 @@ class TextParametersTest {
         String delete = "DELETE FROM united WHERE d = "
                 + most.formatted("SELECT f::DECIMAL(38) FROM (SELECT f FROM united)") + " AND d = "
                 + most.formatted("SELECT f FROM united");
-        var refusal = assertThrows(Exception.class, () -> session.sql(delete));
-        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+        session.sql(delete);
+        assertEquals("1 2", column("SELECT d FROM united ORDER BY d"));
     }
 
     @Test
-    void aChoiceIsRoundedToTheColumnThatItIsAssignedTo() {
-        session.sql("CREATE TABLE filled AS SELECT id, NULL::DECIMAL(38, 2) AS m, id + 0.126 AS r FROM t");
-        session.sql("UPDATE filled SET m = coalesce(m, r) WHERE id = 1");
-        session.sql("MERGE INTO filled USING t ON filled.id = t.id WHEN MATCHED THEN UPDATE SET m = nvl(m, -r)");
-        assertEquals("1.13 -2.13", column("SELECT m FROM filled ORDER BY id"));
+    void aChangeKeepsEveryPlaceOfAChoice() {
+        session.sql("CREATE TABLE fees AS SELECT id, (id * 333.37)::DECIMAL(38, 2) AS amount, NULL::DECIMAL(18, 5) AS fee FROM t");
+        String fee = "least(6::DECIMAL(38, 2), amount * 0.015)";
+        session.sql("UPDATE fees SET fee = " + fee);
+        session.sql("INSERT INTO fees SELECT id + 2, amount, %s FROM fees".formatted(fee));
+        session.sql("MERGE INTO fees USING t ON fees.id = t.id WHEN MATCHED THEN UPDATE SET fee = fee + " + fee);
+        assertEquals("10.00110 12.00000 5.00055 6.00000", column("SELECT fee FROM fees ORDER BY id"));
+        session.sql("DELETE FROM fees WHERE %s < amount * 0.015".formatted(fee));
+        assertEquals("1 3", column("SELECT id FROM fees ORDER BY id"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            UPDATE filled SET m = coalesce(m, r);                                          1.126 would be rounded
+            UPDATE filled SET id = id * :half;                                             1.5 would be rounded
+            UPDATE filled SET day = TIMESTAMP '2026-03-10 12:00:00';                       time of day
+            INSERT INTO filled VALUES (2, 0.125, 0, NULL);                                 0.125 would be rounded
+            INSERT INTO filled SELECT id, 0.125D, r, day FROM filled;                      0.125 would be rounded
+            MERGE INTO filled f USING t ON f.id = t.id WHEN MATCHED THEN UPDATE SET m = r; 1.126 would be rounded
+            MERGE INTO filled f USING t ON f.id = t.id WHEN NOT MATCHED THEN INSERT (m) VALUES (t.id / 16); 0.125 would be rounded
+            """)
+    void anAssignmentDropsNoDigit(String change, String reason) {
+        session.sql("CREATE OR REPLACE TABLE filled AS SELECT 1 AS id, NULL::DECIMAL(38, 2) AS m, 1.126 AS r, NULL::DATE AS day");
+        var refusal = assertThrows(Exception.class, () -> session.sql(change), change);
+        assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
+        assertEquals("{1, null, 1.126, null}", column("SELECT string(struct(*)) FROM filled"));
+        session.sql("UPDATE filled SET m = round(r, 2), id = 2.000, day = TIMESTAMP '2026-03-10 00:00:00'");
+        assertEquals("{2, 1.13, 1.126, 2026-03-10}", column("SELECT string(struct(*)) FROM filled"));
     }
 
     @Test
-    void aDeleteRoundsLikeAQueryBesideAStoredProduct() {
+    void aDeleteAgreesWithAQueryBesideAStoredProduct() {
         session.sql("CREATE TABLE tiny AS SELECT id, CAST(id + 1e-18BD AS DECIMAL(38, 18)) AS y FROM t");
         String least = " FROM tiny WHERE y <= (SELECT min(y * 1) FROM tiny)";
         assertEquals("1", column("SELECT id" + least));
@@ -310,9 +337,8 @@ class TextParametersTest {
 
     @Test
     void aLongDecimalThatIsStackedWithAResultIsNotRounded() {
-        var refusal = assertThrows(
-                Exception.class, () -> column("SELECT stack(2, 2.0 * :half, 12345678901234567891::DECIMAL(38))"));
-        assertTrue(refusal.getMessage().contains("would be rounded to"), refusal.getMessage());
+        assertEquals(
+                "3.00 12345678901234567891.00", column("SELECT stack(2, 2.0 * :half, 12345678901234567891::DECIMAL(38))"));
     }
 
     @ParameterizedTest
@@ -360,14 +386,50 @@ class TextParametersTest {
     }
 
     @Test
-    @KnownIssue(name = "text-loses-time-beside-date", failsWith = "The time of day is dropped")
-    void aParameterKeepsItsTimeOfDayBesideADate() {
+    void aParameterDoesNotLoseItsTimeOfDayBesideADate() {
         session.conf().set(SessionSettingsGuard.PARAMETER + "at", "2026-03-10 12:00:00");
-        assertEquals("false", column("SELECT DATE '2026-03-10' >= :at"), "The time of day is dropped");
+        session.sql("CREATE TABLE days AS SELECT DATE '2026-03-09' + id AS day FROM t");
+        var refusal = assertThrows(Exception.class, () -> session.sql("DELETE FROM days WHERE day >= :at"));
+        assertTrue(refusal.getMessage().contains("would lose its time of day"), refusal.getMessage());
+        assertEquals("2", column("SELECT count(*) FROM days"));
+        assertEquals("2026-03-11", column("FROM days WHERE day >= CAST(:at AS TIMESTAMP)"));
+        assertEquals("2026-03-10", column("FROM days WHERE day <= :at"));
     }
 
     @Test
-    @KnownIssue(name = "least-orders-parameters-as-text", failsWith = "They are ordered as text")
+    void aParameterIsAFloatOnlyIfThatHoldsIt() {
+        session.conf().set(SessionSettingsGuard.PARAMETER + "limit", "123456789.12");
+        assertEquals("1.2345678912E8", column("SELECT coalesce(NULL::FLOAT, :limit)"));
+        assertEquals("1.2345678912E8", column("SELECT greatest(f, :limit) FROM t WHERE id = 1"));
+        assertEquals("true", column("SELECT 123456792F > :limit"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sort_array(array(:low, :high))",
+                "SELECT array_sort(array(:low, :high))",
+                "SELECT max(v) FROM VALUES (:low), (:high) AS list(v)",
+                "SELECT max_by(1, v) FROM explode(array(:low, :high)) AS list(v)",
+                "SELECT :low AS v UNION SELECT :high ORDER BY v",
+                "WITH p AS (SELECT :low AS a, :high AS b) SELECT least(a, b) FROM p",
+                "SELECT if(id = 1, :low, :half) < :high FROM t"
+            })
+    void numeralsAreNeverOrderedAsText(String sql) {
+        session.conf().set(SessionSettingsGuard.PARAMETER + "low", "900");
+        session.conf().set(SessionSettingsGuard.PARAMETER + "high", "1000");
+        var refusal = assertThrows(Exception.class, () -> column(sql), sql);
+        assertTrue(refusal.getMessage().contains("is ordered as a text"), refusal.getMessage());
+        session.conf().set(SessionSettingsGuard.PARAMETER + "high", "950");
+        assertDoesNotThrow(() -> column(sql), "Both orders agree");
+    }
+
+    @Test
+    void aTextColumnKeepsItsOrderBesideThem() {
+        assertEquals("01 1", column("SELECT least(code, :big, :acct) AS v FROM t ORDER BY v"));
+    }
+
+    @Test
     void leastOrdersNumbersByValueInsideAnotherCall() {
         session.conf().set(SessionSettingsGuard.PARAMETER + "low", "900");
         session.conf().set(SessionSettingsGuard.PARAMETER + "high", "1000");

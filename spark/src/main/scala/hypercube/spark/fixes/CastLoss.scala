@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
 import java.math.{BigDecimal, MathContext}
-import java.time.{LocalDateTime, LocalTime}
+import java.time.{LocalDateTime, LocalTime, ZoneOffset}
 
 import scala.util.matching.Regex
 
@@ -15,11 +15,11 @@ import org.apache.spark.unsafe.types.UTF8String
 /**
  * Tells whether a cast would lose a part of a value: a digit, a time of day or an offset. It looks into arrays, maps and structs.
  * A text that does not parse has no such part, and is left to the cast.
- *
- * @param ignoresFraction lets a number lose places, and a time lose what is finer than the target's unit
  */
-private final case class CastLoss(from: DataType, to: DataType, zone: String, ignoresFraction: Boolean = false) {
+private final case class CastLoss(from: DataType, to: DataType, zone: String, counts: CastLoss.Part = CastLoss.Everything) {
   import CastLoss._
+
+  private def ignoresFraction: Boolean = counts == WholeOnly
 
   /** False if every value of the type is cast exactly. */
   def isPossible: Boolean = leaves(from, to).exists { case (own, other) => mayChange(own, other) }
@@ -39,21 +39,32 @@ private final case class CastLoss(from: DataType, to: DataType, zone: String, ig
     case _ if !mayChange(own, other) => None
     case (_, _, target: NumericType) =>
       NumberKey.numberIn(value).filterNot(holds(target, _)).map { number =>
-        s"$number would be rounded to ${target.sql}, the type of the values that it is combined with. " +
-          "Cast them all to a type that holds them, or round this one."
+        s"$number would be rounded to ${target.sql}. Round it or cast it if you mean that, or use a type that holds it."
       }
-    case (text: UTF8String, _, _) =>
-      lostFrom(text, other).map { part =>
-        s"'$text' meets a ${other.sql}, and would lose its $part. Cast it to the type that you mean, such as " +
-          s"TIMESTAMP or DATE."
-      }
+    case (text: UTF8String, _, _) => lostFrom(text, other).map(lostTime(text.toString, other, _))
+    case (micros: Long, _, DateType) =>
+      val at = if (own == TimestampType) DateTimeUtils.getZoneId(zone) else ZoneOffset.UTC
+      val time = DateTimeUtils.microsToInstant(micros).atZone(at)
+      Option.when(time != time.toLocalDate.atStartOfDay(at))(lostTime(time.toLocalDateTime.toString, other, "time of day"))
     case _ => None
+  }
+
+  /** A floating value is an approximation already, and so is a number that becomes a FLOAT. */
+  private def mayChange(own: DataType, other: DataType): Boolean = (own, other) match {
+    case (TimestampType | TimestampNTZType, DateType) => true
+    case (_: NumericType, _: NumericType) if counts == FractionOnly => placesOf(own) > placesOf(other)
+    case (_: StringType, _) => isExactNumber(other) || other == DoubleType || isTime(other)
+    case (decimal: DecimalType, DoubleType) => decimal.precision > DigitsOfADouble
+    case (LongType, DoubleType) => true
+    case (_: NumericType, _) => isExactNumber(other) && !Cast.canUpCast(own, other)
+    case _ => false
   }
 
   private def holds(target: NumericType, number: BigDecimal): Boolean = {
     def places = number.stripTrailingZeros.scale
     def wholeDigits = if (number.signum == 0) 0L else number.precision.toLong - number.scale
     target match {
+      case _ if counts == FractionOnly => places <= placesOf(target)
       case decimal: DecimalType => places <= decimal.scale && wholeDigits <= decimal.precision - decimal.scale
       case DoubleType => ignoresFraction && wholeDigits <= DigitsOfADouble || readsBackAs(number.doubleValue, number)
       case whole =>
@@ -87,6 +98,17 @@ private final case class CastLoss(from: DataType, to: DataType, zone: String, ig
 }
 
 private object CastLoss {
+
+  /** The part of a value whose loss counts. */
+  sealed trait Part
+  case object Everything extends Part
+
+  /** A double may lose places, and a time what is finer than its target's unit. */
+  case object WholeOnly extends Part
+
+  /** A number that is too large is left to the cast, and a floating target may round. */
+  case object FractionOnly extends Part
+
   val DigitsOfADouble: Int = 15
   private val TimeFollowsDate: Regex = "[0-9][ T]+[^ ]".r
   private val FinerThanMicros: Regex = "[.][0-9]{6}0*[1-9]".r
@@ -116,14 +138,13 @@ private object CastLoss {
     case _ => Seq(from -> to)
   }
 
-  /** A floating value is an approximation already, and so is a text that becomes a FLOAT. */
-  private def mayChange(from: DataType, to: DataType): Boolean = (from, to) match {
-    case (_: StringType, _) => isExactNumber(to) || to == DoubleType || isTime(to)
-    case (own: DecimalType, DoubleType) => own.precision > DigitsOfADouble
-    case (LongType, DoubleType) => true
-    case (_: NumericType, _) => isExactNumber(to) && !Cast.canUpCast(from, to)
-    case _ => false
+  private def placesOf(number: DataType): Int = number match {
+    case decimal: DecimalType => decimal.scale
+    case _ => if (isWhole(number)) 0 else Int.MaxValue
   }
+
+  private def lostTime(time: String, to: DataType, part: String): String =
+    s"'$time' would lose its $part as a ${to.sql}. Cast it to the type that you mean, such as TIMESTAMP or DATE."
 
   private def firstOf(count: Int)(lossAt: Int => Option[String]): Option[String] =
     Iterator.range(0, count).flatMap(lossAt).nextOption()

@@ -9,11 +9,11 @@ private final class CommonTypeChecks(plan: LogicalPlan) {
 
   /** Doubles that Spark has made of texts and exact numbers. The user did not ask for an approximation there. */
   private val exactDoubles: DerivedValues =
-    new DerivedValues(plan, PartialFunction.cond(_) { case Unrounded(_, loss) => loss.to == DoubleType && !loss.ignoresFraction })
+    new DerivedValues(plan, PartialFunction.cond(_) { case Unrounded(_, loss) => loss.to == DoubleType && loss.counts == CastLoss.Everything })
 
   /** Values that Spark has given one type, with an [[Unrounded]] below each cast that needs it. */
-  def checked(group: Seq[Expression], ignoresFraction: Boolean = false): Seq[Expression] = group.map {
-    case ImplicitCast(cast) if needsCheck(cast, group) => Unrounded.below(cast, ignoresFraction)
+  def checked(group: Seq[Expression], counts: CastLoss.Part = CastLoss.Everything): Seq[Expression] = group.map {
+    case ImplicitCast(cast) if needsCheck(cast, group) => Unrounded.below(cast, counts)
     case other => other
   }
 

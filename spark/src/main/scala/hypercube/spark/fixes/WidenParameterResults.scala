@@ -53,7 +53,7 @@ private object WidenParameterResults extends Rule[LogicalPlan] {
 
   /** A quotient may lose places here, but an account number must not become its neighbour. */
   private def asDouble(column: Attribute): NamedExpression =
-    Alias(Unrounded.below(cast(column, DoubleType), ignoresFraction = true), column.name)()
+    Alias(Unrounded.below(cast(column, DoubleType), CastLoss.WholeOnly), column.name)()
 
   private def withDoublesOf(anchor: LogicalPlan, step: LogicalPlan): LogicalPlan = {
     val isWidened = ImplicitCast.columnsOf(anchor).map(ImplicitCast.operandOf(_).isInstanceOf[Unrounded])
