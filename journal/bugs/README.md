@@ -198,6 +198,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A resumed night lost the pin of an Iceberg table that is read by its path](iceberg-path-loses-pin.md)
 - [A NULL index read the last element through IDENTIFIER](identifier-call-reads-last-element.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](idle-connections-silence-a-supervisor.md)
+- [Implicit casts lost digits and times, and our own rules made it worse](implicit-casts-lose-digits.md)
 - [IN (subquery) was false where it should be NULL](in-subquery-loses-null.md)
 - [A night did not pin an incremental read of Iceberg](incremental-read-not-pinned.md)
 - [One flipped bit in an input's footer loaded the wrong number of rows](input-footer-miscounts-rows.md)

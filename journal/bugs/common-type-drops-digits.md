@@ -24,3 +24,5 @@ The fuzzer's seed 194 showed that a join's optimised inputs pass the rule again,
 
 **Cost.** A query that rounded a stored value or a constant in silence now fails. At first so did `if(c, amount, amount * 0.9)` over a DECIMAL(38, 2). That is an ordinary query, so a computed value is still rounded to such a type.
 The second and third forms and the check have no vector kernel, and the third builds a string for each value. No time was measured.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

@@ -17,3 +17,5 @@ No fix was tried. Undoing those parts would bring back wrong answers.
 
 **Still open.** Another independent tester found that the fix brought a narrower case. A key that itself holds a coerced operand is not taken for a key, so its written cast again passes for the implicit one.
 `norIsAKeyThatItselfComparesWideDecimals` shows it. Their attempt at a fix merged groups for `BETWEEN` and `nullif` keys, and was not kept.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

@@ -16,3 +16,5 @@ and a change would make `day = :at` match nothing. `docs/sql.md` now spells it o
 **Cost.** A stored view with such a call changes its answer. Quoted numbers in such a call are ordered by value too, if a parameter is in the same comparison.
 
 **Still open.** Another independent tester found that inside `coalesce`, `if`, `cast` or `round` they are still ordered as text. `TextParametersTest.leastOrdersNumbersByValueInsideAnotherCall` shows it.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

@@ -13,3 +13,5 @@
 **Test.** `TextAndDecimalsTest.aRoundedChoiceEqualsItself`, and new cases of that class's other tests.
 
 **Cost.** A column that mixes products with stored values of more places is checked whole, so a product in it may be refused. No time was measured.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

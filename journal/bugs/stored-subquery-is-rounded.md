@@ -11,3 +11,5 @@
 **Test.** `soDoesAChangeWhoseSubqueryIsStored` and `aDeleteRoundsLikeAQueryBesideAStoredProduct`, in `TextParametersTest`.
 
 **Cost.** None measured.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

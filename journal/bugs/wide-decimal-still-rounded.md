@@ -26,3 +26,5 @@ which are expected to fail.
 
 **Cost.** `SELECT d = f ... GROUP BY d, CAST(f AS DECIMAL(38))` is now refused, since `f` is not grouped. Spark accepts it only because it rounds `f`.
 A recursion that halves a DECIMAL(38, 0) fails at its first fraction. A query that compares a wide decimal with a finer one has a new digest. No time was measured.
+
+**Since then.** [One rule for all implicit casts](implicit-casts-lose-digits.md) has replaced this fix.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.apache.spark.SparkException;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -170,6 +171,7 @@ class TextAndDecimalsTest {
             SELECT map(d, 7)[1.4], map(d, 7)[f], map(d, 7)[1.0] FROM wide WHERE id = 1; [[null,null,7]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.0', NULL)); [[1,3]]
+            SELECT lag(d, 2, 7.0) OVER (ORDER BY id) FROM wide;            [[0], [1], [7], [7]]
             SELECT map(1, 7)[int(f)] FROM wide WHERE id = 1;               [[7]]
             SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.386]]
             SELECT map(d, 7)['1.0'], map(array(d), 7)[array(1.0)] FROM wide WHERE id = 1; [[7,7]]
@@ -278,7 +280,7 @@ class TextAndDecimalsTest {
             VALUES 1.4, %s
             SELECT %s UNION ALL SELECT 1.4
             SELECT coalesce(%s, id + 0.4) FROM range(1)
-            SELECT array_position(array(%s), id + 0.4) FROM range(1)
+            SELECT array_contains(array(%s), id + 0.4) FROM range(1)
             SELECT %s + id > id + 0.4 FROM range(1)
             SELECT id + 0.4 IN (SELECT %s) FROM range(1)
             SELECT (%s + id) * 1.0000001 FROM range(1)
@@ -294,7 +296,7 @@ class TextAndDecimalsTest {
     @Test
     void aRecursionsStepIsNotRoundedToItsStart() {
         String sql = "WITH RECURSIVE r(n, x) AS (SELECT 1, 1::%s UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r";
-        var refusal = assertThrows(AnalysisException.class, () -> rows(sql.formatted("DECIMAL(38)")));
+        var refusal = assertThrows(SparkException.class, () -> rows(sql.formatted("DECIMAL(38)")));
         assertEquals("CANNOT_MERGE_INCOMPATIBLE_DATA_TYPE", refusal.getCondition());
         assertEquals("[[1.0], [1.4]]", rows(sql.formatted("DECIMAL(38, 1)")));
     }
@@ -329,7 +331,7 @@ class TextAndDecimalsTest {
             """)
     void aConstantTakesTheTypeOfAWideColumn(String condition, String expected) {
         mended.table("wide").localCheckpoint().createOrReplaceTempView("stored");
-        String plan = "" + mended.sql("FROM stored WHERE " + condition).queryExecution().optimizedPlan();
+        String plan = "" + mended.sql("SELECT * FROM stored WHERE " + condition).queryExecution().optimizedPlan();
         assertTrue(plan.replaceAll("#\\d+", "").contains(expected), plan);
     }
 
@@ -487,13 +489,16 @@ class TextAndDecimalsTest {
         var session = LocalSpark.mendedSession(mended);
         session.conf().set("spark.sql.ansi.enabled", ansi);
         String row = "SELECT date_add(DATE '2026-03-10', int(id)) AS day, day || ' 12:00:00' AS noon FROM range(1)";
-        return session.sql("FROM (%s) WHERE %s".formatted(row, condition)).count() == 1;
+        return session.sql("SELECT * FROM (%s) WHERE %s".formatted(row, condition)).count() == 1;
     }
 
     private static String rowsWithoutAnsi(String sql) {
-        var session = LocalSpark.mendedSession(mended);
-        session.conf().set("spark.sql.ansi.enabled", false);
-        return session.sql(sql).collectAsList().toString();
+        mended.conf().set("spark.sql.ansi.enabled", false);
+        try {
+            return mended.sql(sql).collectAsList().toString();
+        } finally {
+            mended.conf().unset("spark.sql.ansi.enabled");
+        }
     }
 
     private static String rows(String sql) {

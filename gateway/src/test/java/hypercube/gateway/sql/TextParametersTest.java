@@ -392,8 +392,8 @@ class TextParametersTest {
         var refusal = assertThrows(Exception.class, () -> session.sql("DELETE FROM days WHERE day >= :at"));
         assertTrue(refusal.getMessage().contains("would lose its time of day"), refusal.getMessage());
         assertEquals("2", column("SELECT count(*) FROM days"));
-        assertEquals("2026-03-11", column("FROM days WHERE day >= CAST(:at AS TIMESTAMP)"));
-        assertEquals("2026-03-10", column("FROM days WHERE day <= :at"));
+        assertEquals("2026-03-11", column("SELECT day FROM days WHERE day >= CAST(:at AS TIMESTAMP)"));
+        assertEquals("2026-03-10", column("SELECT day FROM days WHERE day <= :at"));
     }
 
     @Test
@@ -426,7 +426,8 @@ class TextParametersTest {
 
     @Test
     void aTextColumnKeepsItsOrderBesideThem() {
-        assertEquals("01 1", column("SELECT least(code, :big, :acct) AS v FROM t ORDER BY v"));
+        session.sql("CREATE TABLE codes AS SELECT code FROM t");
+        assertEquals("01 1", column("SELECT least(code, :big, :acct) AS v FROM codes ORDER BY v"));
     }
 
     @Test

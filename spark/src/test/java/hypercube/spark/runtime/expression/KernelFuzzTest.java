@@ -33,7 +33,7 @@ class KernelFuzzTest {
             "America/New_York",
             "America/Havana");
 
-    private static final List<String> KEEPING_DIGITS = List.of("NumberKey", "Unrounded", "RoundFloor", "RoundCeil");
+    private static final List<String> KEEPING_DIGITS = List.of("NumberKey", "TextKey", "Unrounded");
 
     private static final int NESTED_CALLS = 120;
 
