@@ -90,8 +90,9 @@ class ExactDecimalFuzzTest {
             this.random = new Random(seed);
             var list = new StringBuilder("id");
             for (DecimalType type : TABLES.get(seed % TABLES.size())) {
-                List<BigDecimal> values =
-                        IntStream.range(0, ROWS).mapToObj(row -> number(type.scale())).toList();
+                List<BigDecimal> values = IntStream.range(0, ROWS)
+                        .mapToObj(row -> number(type.scale()))
+                        .toList();
                 String name = "c" + columns.size();
                 columns.add(new Term(name, type.scale(), values::get));
                 String texts = values.stream().map(BigDecimal::toPlainString).collect(joining("', '", "'", "'"));
@@ -117,28 +118,30 @@ class ExactDecimalFuzzTest {
             String[] parts = {left.sql, operator.sql, right.sql};
             switch (random.nextInt(11)) {
                 case 0 -> checkRows("SELECT id FROM t WHERE %s %s %s", parts, holds);
-                case 1 -> checkRows("SELECT id FROM (SELECT id, %1$s AS l, %3$s AS r FROM t) WHERE l %2$s r", parts, holds);
+                case 1 ->
+                    checkRows("SELECT id FROM (SELECT id, %1$s AS l, %3$s AS r FROM t) WHERE l %2$s r", parts, holds);
                 case 2 -> checkRows("SELECT id FROM t GROUP BY id HAVING sum(%s) %s max(%s)", parts, holds);
                 case 3 -> checkRows("SELECT id FROM t WHERE %s %s trim(string(%s))", parts, holds);
                 case 4 ->
                     checkRows(
                             "SELECT id FROM (SELECT id, %1$s AS l FROM t) JOIN (SELECT id, %3$s AS r FROM t) USING (id) WHERE l %2$s r",
-                            parts,
-                            holds);
+                            parts, holds);
                 case 5 ->
-                    checkRows("SELECT id FROM t WHERE %1$s IN (-1.5, %3$s)", parts, row -> left.compare(row, right, row) == 0);
+                    checkRows(
+                            "SELECT id FROM t WHERE %1$s IN (-1.5, %3$s)",
+                            parts, row -> left.compare(row, right, row) == 0);
                 case 6 ->
-                    checkRows("SELECT id FROM t WHERE %1$s NOT IN (SELECT %3$s FROM t)", parts, row -> !right.contains(left, row));
+                    checkRows(
+                            "SELECT id FROM t WHERE %1$s NOT IN (SELECT %3$s FROM t)",
+                            parts, row -> !right.contains(left, row));
                 case 7 ->
                     checkRows(
                             "SELECT DISTINCT id FROM t JOIN (SELECT %3$s AS v FROM t UNION SELECT -1::DECIMAL(38)) ON v = %1$s",
-                            parts,
-                            row -> right.contains(left, row));
+                            parts, row -> right.contains(left, row));
                 case 8 ->
                     checkRows(
                             "SELECT id FROM (SELECT id, %1$s FROM t INTERSECT SELECT id, %3$s FROM t)",
-                            parts,
-                            row -> left.compare(row, right, row) == 0);
+                            parts, row -> left.compare(row, right, row) == 0);
                 case 9 -> checkAgainstConstant(left, operator, right.value.apply(random.nextInt(ROWS)));
                 default -> checkValues(left);
             }
@@ -166,7 +169,10 @@ class ExactDecimalFuzzTest {
         private void checkValues(Term term) {
             String sql = "SELECT %s FROM t ORDER BY id".formatted(term.sql);
             assertEquals(
-                    IntStream.range(0, ROWS).mapToObj(term.value).map(BigDecimal::stripTrailingZeros).toList(),
+                    IntStream.range(0, ROWS)
+                            .mapToObj(term.value)
+                            .map(BigDecimal::stripTrailingZeros)
+                            .toList(),
                     session.sql(sql).collectAsList().stream()
                             .map(row -> row.getDecimal(0).stripTrailingZeros())
                             .toList(),
@@ -182,7 +188,9 @@ class ExactDecimalFuzzTest {
             int places = left.places + right.places;
             return switch (random.nextInt(6)) {
                 case 0 -> combined(pick(List.of("(%s + %s)", "try_add(%s, %s)")), left, right, BigDecimal::add);
-                case 1 -> combined("abs(%s - %s)", left, right, (x, y) -> x.subtract(y).abs());
+                case 1 ->
+                    combined(
+                            "abs(%s - %s)", left, right, (x, y) -> x.subtract(y).abs());
                 case 2 -> choice(left, right);
                 default -> {
                     Term product = combined("(%s * %s)", left, right, BigDecimal::multiply);

@@ -295,14 +295,25 @@ class TextAndDecimalsTest {
 
     @Test
     void aRecursionsStepIsNotRoundedToItsStart() {
-        String sql = "WITH RECURSIVE r(n, x) AS (SELECT 1, 1::%s UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r";
+        String sql =
+                "WITH RECURSIVE r(n, x) AS (SELECT 1, 1::%s UNION ALL SELECT 2, 1.4 FROM r WHERE n < 2) SELECT x FROM r";
         var refusal = assertThrows(SparkException.class, () -> rows(sql.formatted("DECIMAL(38)")));
         assertEquals("CANNOT_MERGE_INCOMPATIBLE_DATA_TYPE", refusal.getCondition());
         assertEquals("[[1.0], [1.4]]", rows(sql.formatted("DECIMAL(38, 1)")));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"y + 0", "y - z + z", "y * 1", "y * z", "y * 1.00000", "y / z", "try_multiply(y, z)", "try_divide(y, z)"})
+    @ValueSource(
+            strings = {
+                "y + 0",
+                "y - z + z",
+                "y * 1",
+                "y * z",
+                "y * 1.00000",
+                "y / z",
+                "try_multiply(y, z)",
+                "try_divide(y, z)"
+            })
     void arithmeticKeepsItsOperandsPlaces(String same) {
         assertEquals("[[3]]", rows("""
                 WITH tiny AS (SELECT CAST(id * 1e-18 AS DECIMAL(38, 18)) AS y, 1::DECIMAL(38, 18) AS z FROM range(3))
@@ -312,7 +323,10 @@ class TextAndDecimalsTest {
     @Test
     void soDoesADataFrames() {
         var tiny = mended.sql("SELECT CAST(1e-18 AS DECIMAL(38, 18)) AS y");
-        assertEquals(1, tiny.where(tiny.col("y").multiply(2).minus(tiny.col("y")).equalTo(tiny.col("y"))).count());
+        assertEquals(
+                1,
+                tiny.where(tiny.col("y").multiply(2).minus(tiny.col("y")).equalTo(tiny.col("y")))
+                        .count());
     }
 
     @Test
@@ -331,7 +345,10 @@ class TextAndDecimalsTest {
             """)
     void aConstantTakesTheTypeOfAWideColumn(String condition, String expected) {
         mended.table("wide").localCheckpoint().createOrReplaceTempView("stored");
-        String plan = "" + mended.sql("SELECT * FROM stored WHERE " + condition).queryExecution().optimizedPlan();
+        String plan = ""
+                + mended.sql("SELECT * FROM stored WHERE " + condition)
+                        .queryExecution()
+                        .optimizedPlan();
         assertTrue(plan.replaceAll("#\\d+", "").contains(expected), plan);
     }
 
@@ -339,7 +356,8 @@ class TextAndDecimalsTest {
     void aColumnIsNamedAsItIsWritten() {
         assertEquals(
                 List.of("(acct = text)", "(acct > 1.5)", "(acct * 1.0000001)"),
-                List.of(mended.sql("SELECT acct = text, acct > '1.5', acct * 1.0000001 FROM t").columns()));
+                List.of(mended.sql("SELECT acct = text, acct > '1.5', acct * 1.0000001 FROM t")
+                        .columns()));
     }
 
     @ParameterizedTest
@@ -489,7 +507,9 @@ class TextAndDecimalsTest {
         var session = LocalSpark.mendedSession(mended);
         session.conf().set("spark.sql.ansi.enabled", ansi);
         String row = "SELECT date_add(DATE '2026-03-10', int(id)) AS day, day || ' 12:00:00' AS noon FROM range(1)";
-        return session.sql("SELECT * FROM (%s) WHERE %s".formatted(row, condition)).count() == 1;
+        return session.sql("SELECT * FROM (%s) WHERE %s".formatted(row, condition))
+                        .count()
+                == 1;
     }
 
     private static String rowsWithoutAnsi(String sql) {

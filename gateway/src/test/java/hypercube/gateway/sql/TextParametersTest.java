@@ -297,7 +297,8 @@ class TextParametersTest {
 
     @Test
     void aChangeKeepsEveryPlaceOfAChoice() {
-        session.sql("CREATE TABLE fees AS SELECT id, (id * 333.37)::DECIMAL(38, 2) AS amount, NULL::DECIMAL(18, 5) AS fee FROM t");
+        session.sql(
+                "CREATE TABLE fees AS SELECT id, (id * 333.37)::DECIMAL(38, 2) AS amount, NULL::DECIMAL(18, 5) AS fee FROM t");
         String fee = "least(6::DECIMAL(38, 2), amount * 0.015)";
         session.sql("UPDATE fees SET fee = " + fee);
         session.sql("INSERT INTO fees SELECT id + 2, amount, %s FROM fees".formatted(fee));
@@ -318,7 +319,8 @@ class TextParametersTest {
             MERGE INTO filled f USING t ON f.id = t.id WHEN NOT MATCHED THEN INSERT (m) VALUES (t.id / 16); 0.125 would be rounded
             """)
     void anAssignmentDropsNoDigit(String change, String reason) {
-        session.sql("CREATE OR REPLACE TABLE filled AS SELECT 1 AS id, NULL::DECIMAL(38, 2) AS m, 1.126 AS r, NULL::DATE AS day");
+        session.sql(
+                "CREATE OR REPLACE TABLE filled AS SELECT 1 AS id, NULL::DECIMAL(38, 2) AS m, 1.126 AS r, NULL::DATE AS day");
         var refusal = assertThrows(Exception.class, () -> session.sql(change), change);
         assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
         assertEquals("{1, null, 1.126, null}", column("SELECT string(struct(*)) FROM filled"));
@@ -338,7 +340,8 @@ class TextParametersTest {
     @Test
     void aLongDecimalThatIsStackedWithAResultIsNotRounded() {
         assertEquals(
-                "3.00 12345678901234567891.00", column("SELECT stack(2, 2.0 * :half, 12345678901234567891::DECIMAL(38))"));
+                "3.00 12345678901234567891.00",
+                column("SELECT stack(2, 2.0 * :half, 12345678901234567891::DECIMAL(38))"));
     }
 
     @ParameterizedTest

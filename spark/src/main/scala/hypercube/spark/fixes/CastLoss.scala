@@ -16,7 +16,11 @@ import org.apache.spark.unsafe.types.UTF8String
  * Tells whether a cast would lose a part of a value: a digit, a time of day or an offset. It looks into arrays, maps and structs.
  * A text that does not parse has no such part, and is left to the cast.
  */
-private final case class CastLoss(from: DataType, to: DataType, zone: String, counts: CastLoss.Part = CastLoss.Everything) {
+private final case class CastLoss(
+    from: DataType,
+    to: DataType,
+    zone: String,
+    counts: CastLoss.Part = CastLoss.Everything) {
   import CastLoss._
 
   private def ignoresFraction: Boolean = counts == WholeOnly
@@ -30,7 +34,8 @@ private final case class CastLoss(from: DataType, to: DataType, zone: String, co
   private def within(value: Any, own: DataType, other: DataType): Option[String] = (value, own, other) match {
     case (null, _, _) => None
     case (array: ArrayData, ArrayType(element, _), ArrayType(target, _)) =>
-      firstOf(array.numElements())(at => within(if (array.isNullAt(at)) null else array.get(at, element), element, target))
+      firstOf(array.numElements())(at =>
+        within(if (array.isNullAt(at)) null else array.get(at, element), element, target))
     case (map: MapData, source: MapType, target: MapType) =>
       within(map.keyArray(), ArrayType(source.keyType), ArrayType(target.keyType))
         .orElse(within(map.valueArray(), ArrayType(source.valueType), ArrayType(target.valueType)))
@@ -45,7 +50,8 @@ private final case class CastLoss(from: DataType, to: DataType, zone: String, co
     case (micros: Long, _, DateType) =>
       val at = if (own == TimestampType) DateTimeUtils.getZoneId(zone) else ZoneOffset.UTC
       val time = DateTimeUtils.microsToInstant(micros).atZone(at)
-      Option.when(time != time.toLocalDate.atStartOfDay(at))(lostTime(time.toLocalDateTime.toString, other, "time of day"))
+      Option
+        .when(time != time.toLocalDate.atStartOfDay(at))(lostTime(time.toLocalDateTime.toString, other, "time of day"))
     case _ => None
   }
 
@@ -134,7 +140,8 @@ private object CastLoss {
   def leaves(from: DataType, to: DataType): Seq[(DataType, DataType)] = (from, to) match {
     case (own: ArrayType, other: ArrayType) => leaves(own.elementType, other.elementType)
     case (own: MapType, other: MapType) => leaves(own.keyType, other.keyType) ++ leaves(own.valueType, other.valueType)
-    case (own: StructType, other: StructType) => own.zip(other).flatMap(pair => leaves(pair._1.dataType, pair._2.dataType))
+    case (own: StructType, other: StructType) =>
+      own.zip(other).flatMap(pair => leaves(pair._1.dataType, pair._2.dataType))
     case _ => Seq(from -> to)
   }
 

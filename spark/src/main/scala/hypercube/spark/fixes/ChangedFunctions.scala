@@ -17,7 +17,8 @@ private object ChangedFunctions {
       "reverse" -> ReversedBytes.mend,
       "between" -> CollatedOperand.mend,
       "nullif" -> CollatedOperand.mend
-    ) ++ Seq("+", "-", "*", "/", "try_add", "try_subtract", "try_multiply", "try_divide").map(_ -> KeepPlacesOfOperands.mend)
+    ) ++ Seq("+", "-", "*", "/", "try_add", "try_subtract", "try_multiply", "try_divide").map(
+      _ -> KeepPlacesOfOperands.mend)
 
   def all: Seq[(FunctionIdentifier, ExpressionInfo, FunctionBuilder)] = for {
     (name, mend) <- Mends.toSeq

@@ -9,7 +9,11 @@ private final class CommonTypeChecks(plan: LogicalPlan) {
 
   /** Doubles that Spark has made of texts and exact numbers. The user did not ask for an approximation there. */
   private val exactDoubles: DerivedValues =
-    new DerivedValues(plan, PartialFunction.cond(_) { case Unrounded(_, loss) => loss.to == DoubleType && loss.counts == CastLoss.Everything })
+    new DerivedValues(
+      plan,
+      PartialFunction.cond(_) { case Unrounded(_, loss) =>
+        loss.to == DoubleType && loss.counts == CastLoss.Everything
+      })
 
   /** Values that Spark has given one type, with an [[Unrounded]] below each cast that needs it. */
   def checked(group: Seq[Expression], counts: CastLoss.Part = CastLoss.Everything): Seq[Expression] = group.map {
@@ -18,9 +22,10 @@ private final class CommonTypeChecks(plan: LogicalPlan) {
   }
 
   private def needsCheck(cast: Cast, group: Seq[Expression]): Boolean = {
-    def isFloating(value: Expression, at: Int): Boolean = CastLoss.leaves(value.dataType, cast.dataType).lift(at).exists {
-      case (own, _) => (own == FloatType || own == DoubleType) && !exactDoubles.contains(value)
-    }
+    def isFloating(value: Expression, at: Int): Boolean =
+      CastLoss.leaves(value.dataType, cast.dataType).lift(at).exists { case (own, _) =>
+        (own == FloatType || own == DoubleType) && !exactDoubles.contains(value)
+      }
     val whole = CastLoss.of(cast)
     CastLoss.leaves(whole.from, whole.to).zipWithIndex.exists { case ((from, to), at) =>
       whole.copy(from, to).isPossible && (to match {
@@ -36,7 +41,8 @@ private object CommonTypeChecks {
 
   /** Such a cast changes no value, but may have too few whole digits for one. */
   def onlyAddsPlaces(from: DataType, to: DataType): Boolean = (from, to) match {
-    case (own: DecimalType, other: DecimalType) => other.precision == DecimalType.MAX_PRECISION && other.scale >= own.scale
+    case (own: DecimalType, other: DecimalType) =>
+      other.precision == DecimalType.MAX_PRECISION && other.scale >= own.scale
     case (_, other: DecimalType) => other.precision == DecimalType.MAX_PRECISION && CastLoss.isWhole(from)
     case _ => false
   }

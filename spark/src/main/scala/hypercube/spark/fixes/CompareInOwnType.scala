@@ -26,12 +26,19 @@ private object CompareInOwnType extends Rule[LogicalPlan] {
     else
       plan.transformAllExpressionsWithPruning(_.containsAnyPattern(BINARY_COMPARISON, IN, INSET)) {
         case test @ BinaryComparison(Widened(value), NonNullLiteral(constant, _)) =>
-          compared(test, value, constant, mayRoundDown = test.isInstanceOf[LessThanOrEqual] || test.isInstanceOf[GreaterThan])(
-            Seq(value, _))
+          compared(
+            test,
+            value,
+            constant,
+            mayRoundDown = test.isInstanceOf[LessThanOrEqual] || test.isInstanceOf[GreaterThan])(Seq(value, _))
         case test @ BinaryComparison(NonNullLiteral(constant, _), Widened(value)) =>
-          compared(test, value, constant, mayRoundDown = test.isInstanceOf[GreaterThanOrEqual] || test.isInstanceOf[LessThan])(
-            Seq(_, value))
-        case In(Widened(value), list) if list.nonEmpty && list.forall(_.isInstanceOf[Literal]) => among(value, list.map(_.eval()))
+          compared(
+            test,
+            value,
+            constant,
+            mayRoundDown = test.isInstanceOf[GreaterThanOrEqual] || test.isInstanceOf[LessThan])(Seq(_, value))
+        case In(Widened(value), list) if list.nonEmpty && list.forall(_.isInstanceOf[Literal]) =>
+          among(value, list.map(_.eval()))
         case InSet(Widened(value), constants) if constants.nonEmpty => among(value, constants.toSeq)
       }
 
@@ -63,7 +70,8 @@ private object CompareInOwnType extends Rule[LogicalPlan] {
     }
     val places = Some(to).collect { case decimal: DecimalType => decimal.scale }.getOrElse(0)
     number.filter(_.scale.toLong.abs <= GreatestScale).flatMap { exact =>
-      Try(Literal(Cast(Literal(exact.setScale(places, mode).toPlainString), to, None, EvalMode.ANSI).eval(), to)).toOption
+      Try(
+        Literal(Cast(Literal(exact.setScale(places, mode).toPlainString), to, None, EvalMode.ANSI).eval(), to)).toOption
     }
   }
 

@@ -22,7 +22,8 @@ private final class ExactComparison(checks: CommonTypeChecks) extends SQLConfHel
       // Without ANSI mode, IN compares a time and a text as texts, although `=` does not.
       val times = if (common.isInstanceOf[StringType]) operands.map(cast(_, others.head)) else operands
       times.zipWithIndex.map {
-        case (ImplicitCast(cast), at) => Unrounded.below(cast, if (mayRoundDown(at)) CastLoss.WholeOnly else CastLoss.Everything)
+        case (ImplicitCast(cast), at) =>
+          Unrounded.below(cast, if (mayRoundDown(at)) CastLoss.WholeOnly else CastLoss.Everything)
         case (time, _) => time
       }
     } else byFields(operands).getOrElse(checks.checked(operands))

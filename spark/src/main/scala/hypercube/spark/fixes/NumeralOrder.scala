@@ -52,7 +52,8 @@ private object NumeralOrder {
           throw new CodedException(
             ErrorCode.BAD_SQL,
             s"A parameter is ordered as a text here, so that '$first' would come before '$second'. " +
-              "Cast it to a number, or to STRING if you mean that order.")
+              "Cast it to a number, or to STRING if you mean that order."
+          )
       }
     }
   }
