@@ -151,6 +151,8 @@ class TextAndDecimalsTest {
             SELECT coalesce(text, acct) FROM t
             SELECT lag(d, 1, 1.4) OVER (ORDER BY id) FROM wide
             SELECT acct - text FROM t
+            SELECT id FROM t WHERE acct = abs(text)
+            SELECT sum(text) FROM t
             SELECT '1' UNION ALL SELECT 1::DECIMAL(20) UNION ALL SELECT acct FROM t
             SELECT a = acct FROM (SELECT acct, coalesce(string(id), id::DECIMAL(20)) AS a FROM t)
             """)

@@ -4,7 +4,7 @@ import java.math.BigDecimal
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, MaxMinBy, Min}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, MaxMinBy, Min, Mode}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.{NullType, StringType}
 
@@ -41,6 +41,7 @@ private object NumeralOrder {
     case Inequality(test) => test.children
     case call @ (_: Least | _: Greatest | _: ArrayMin | _: ArrayMax | _: SortArray | _: Min | _: Max | _: SortOrder) =>
       call.children
+    case call: Mode if call.reverseOpt.isDefined => call.children
     case call: MaxMinBy => Seq(call.orderingExpr)
   }
 
