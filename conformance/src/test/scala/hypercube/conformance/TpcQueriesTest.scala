@@ -1,5 +1,6 @@
 package hypercube.conformance
 
+import java.math.{BigDecimal, RoundingMode}
 import java.nio.file.{Files, Path}
 import java.util.concurrent.atomic.AtomicInteger
 import java.util.stream.Stream
@@ -8,6 +9,7 @@ import scala.util.{Failure, Try, Using}
 
 import org.apache.spark.SparkConf
 import org.apache.spark.sql.{Row, SparkSession, SparkSessionExtensions}
+import org.apache.spark.sql.types.{DecimalType, StructType}
 import org.junit.jupiter.api._
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.DynamicTest.dynamicTest
@@ -22,6 +24,13 @@ import org.junit.jupiter.api.io.TempDir
 class TpcQueriesTest {
   private val chosen = sys.props.getOrElse("queries", "").r.unanchored
   private val scaleFactor = sys.props.getOrElse("scale", "0.1")
+
+  /** Stock Spark drops places of these columns, which the fixes keep. See docs/spark-fixes.md, 19. */
+  private val keptPlaces = Map(
+    "tpcds/q58" -> (DecimalType(38, 17), DecimalType(38, 21)),
+    "tpcds/q61" -> (DecimalType(38, 19), DecimalType(38, 20)),
+    "tpcds-v2.7.0/q36a" -> (DecimalType(38, 11), DecimalType(38, 20))
+  )
 
   private val python = new PythonEnvironment(
     "duckdb-venv",
@@ -50,7 +59,7 @@ class TpcQueriesTest {
       val sql = query.withTiesBroken(plain.sql(query.text).schema.size)
       val (expected, actual) = (plain.sql(sql), extended.sql(sql))
       def actualRows = counts.during(extended)(actual.collect().toSeq)
-      assertEquals(expected.schema, actual.schema, query.name)
+      assertEquals(withKeptPlaces(query, expected.schema), actual.schema, query.name)
       Try(expected.collect().toSeq) match {
         // At a small scale, q90 divides by a count of zero.
         case Failure(error: ArithmeticException) =>
@@ -73,6 +82,11 @@ class TpcQueriesTest {
     )
   }
 
+  private def withKeptPlaces(query: TpcQuery, stock: StructType): StructType =
+    keptPlaces.get(query.name).fold(stock) { case (rounded, kept) =>
+      StructType(stock.map(column => if (column.dataType == rounded) column.copy(dataType = kept) else column))
+    }
+
   private def session(data: Path, extension: SparkSessionExtensions => Unit): SparkSession = {
     val session = SparkSession.builder().withExtensions(extension).create()
     Using.resource(Files.list(data))(_.forEach { table =>
@@ -89,9 +103,10 @@ class TpcQueriesTest {
     }
   }
 
-  /** A sum of doubles depends a little on the order of its terms. */
+  /** A sum of doubles depends a little on the order of its terms. A decimal with more places must round to Spark's. */
   private def isSame(expected: Any, actual: Any): Boolean = (expected, actual) match {
     case (x: Double, y: Double) => x.equals(y) || (x - y).abs <= 1e-9 * x.abs
+    case (x: BigDecimal, y: BigDecimal) => x == y.setScale(x.scale, RoundingMode.HALF_UP)
     case _ => expected == actual
   }
 }

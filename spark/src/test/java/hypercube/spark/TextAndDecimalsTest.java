@@ -282,7 +282,7 @@ class TextAndDecimalsTest {
             VALUES 1.4, %s
             SELECT %s UNION ALL SELECT 1.4
             SELECT coalesce(%s, id + 0.4) FROM range(1)
-            SELECT array_contains(array(%s), id + 0.4) FROM range(1)
+            SELECT array(%s, id + 0.4) FROM range(1)
             SELECT %s + id > id + 0.4 FROM range(1)
             SELECT id + 0.4 IN (SELECT %s) FROM range(1)
             SELECT (%s + id) * 1.0000001 FROM range(1)
@@ -367,7 +367,7 @@ class TextAndDecimalsTest {
             day >= '2026-03-10 12:00:00';                          time of day
             '2026-03-10T00:00:01' = day;                           time of day
             day IN ('2026-03-09', noon);                           time of day
-            day IN (SELECT '2026-03-10 12:00:00');                 time of day
+            day IN (SELECT trim('2026-03-10 12:00'));                 time of day
             day BETWEEN noon AND '2026-03-11';                     time of day
             day = '2026-03-10 noon';                               ending
             day = '2026-03-10 00:00:00+02:00';                     offset
