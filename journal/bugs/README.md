@@ -167,6 +167,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query's first estimate covered only some of its joins](first-estimate.md)
 - [Wrong answers that later releases of Spark have fixed](fixed-in-later-sparks.md)
 - [93 queries waited for ever for covering queries that nobody ran](followed-cover-never-ends.md)
+- [Filters on a site's own tables lost NaN and -0.0](foreign-filter-skips-nan-and-zero.md)
 - [On another site's HDFS, a deposed NameNode hid loads and input](foreign-hdfs-deposed-namenode.md)
 - [`expire` deleted versions that it was told to keep](fraction-cut-to-whole-number.md)
 - [A fraction was rounded to fit a wide decimal](fraction-rounded-to-wide-decimal.md)
@@ -361,6 +362,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A remembered stored view read a folder past the night's pin](remembered-view-loses-pin.md)
 - [The status let a worker's disk go before any of its blocks was copied](removed-worker-not-yet-missed.md)
 - [The steps for removing a worker could change the coordinators](removing-a-worker-moves-coordinators.md)
+- [A resumed night lost rows of an Iceberg table whose columns had been renamed](renamed-column-skips-pinned-files.md)
 - [A repeated column took the name of another](renamed-column-takes-a-name.md)
 - [A damaged copy was deleted on the strength of two unread ones](repair-trusts-unread-copies.md)
 - [A backup that had succeeded was reported as bad input](repeated-backup-finds-its-own-folder.md)

@@ -12,6 +12,4 @@
 
 **Cost.** A result is also refused if a column merely shares its name with a changed variable or view, or if a view over an RDD or with a UDF was made again. A night that an earlier build began in a site's driver, or with such definitions, refuses the results that it had. The code of a registered UDF and the text of a view in another catalog are still not compared.
 
-**Still open.** Those two are the known issue `night-keeps-outdated-result`, which a review of the documents found unlisted. `NightProceduresTest.aResultOfAnotherUdfIsNotKept` and
-`test_a_result_of_another_catalogs_replaced_view_is_not_kept` in `test_nights_by_sql.py` show it: the query alone gives 2, while the night reports the result with 1 as complete.
-No fix was tried. A UDF has no text to compare, and counting it as changed in every new process would stop a killed night from resuming. A view can be found only by resolving the query's names in each catalog, which `SessionDefinitions` does not do.
+**Later.** Those two stayed open, until [a result was judged by its plan](../decisions/result-provenance.md) and the matching of words was deleted.

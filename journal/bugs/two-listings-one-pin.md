@@ -12,4 +12,4 @@
 
 **Cost.** One more file in `_pins` for each such listing. Wrong results that were already published stay.
 
-**Still open.** Another independent tester added an unused view to a killed night's program, and the resumed night counted 10 rows in one result and 20 in another. A pin is named after the first view, by name, that holds its listing. No fix was tried, and no test shows it.
+**Found later.** Another independent tester added an unused view to a killed night's program, and the resumed night counted 10 rows in one result and 20 in another. A pin is named after the first view, by name, that holds its listing. [One pin for each table](../decisions/one-pin-for-a-table.md) mended that.

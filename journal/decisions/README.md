@@ -48,6 +48,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [One active gateway](one-active-gateway.md)
 - [One estimate for the whole query](one-ledger.md)
 - [What one lost machine may cost](one-lost-machine.md)
+- [One pin for a table, whatever its names](one-pin-for-a-table.md)
 - [One scheduler](one-scheduler.md)
 - [One version for a request, and for a session that moves](one-version-per-request.md)
 - [Ordering the passes](ordering-the-passes.md)
@@ -60,6 +61,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Keeping which keys repeat](repeated-keys.md)
 - [The night's page: data in a file that draws itself](report-page.md)
 - [Requests that the stock client sends twice](requests-sent-twice.md)
+- [Which results a resumed night keeps](result-provenance.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
 - [One ledger for the rows that a query moves](row-ledger.md)

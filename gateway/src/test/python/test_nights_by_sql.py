@@ -6,7 +6,6 @@ import time
 import pytest
 
 from conftest import ACCOUNTS
-from known_issue import known_issue
 
 RINGS = """SELECT count(*) AS rings FROM edges x JOIN edges y ON x.dst = y.src
            JOIN edges z ON y.dst = z.src AND z.dst = x.src"""
@@ -139,7 +138,6 @@ def test_a_revoked_users_night_stops(gateway, admin, add_user, name):
     assert log_in(folder)["error"]["code"] == "BAD_CREDENTIALS"
 
 
-@known_issue("night-keeps-outdated-result", fails_with="the old result is complete")
 def test_a_result_of_another_catalogs_replaced_view_is_not_kept(admin):
     view = "spark_catalog.default.fees"
     admin.sql(f"CREATE VIEW {view} AS SELECT 1 AS n")

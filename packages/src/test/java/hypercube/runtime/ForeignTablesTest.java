@@ -10,11 +10,14 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.spark.Hypercube;
 import hypercube.spark.foreign.ForeignTables;
+import hypercube.spark.foreign.MemoryPinLog;
 import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch reads one state of each table that others keep, also when a new session resumes it. */
 @Tag("slow")
@@ -51,7 +55,7 @@ class ForeignTablesTest {
     @TempDir
     static Path lake;
 
-    private final Map<String, String> pins = new ConcurrentHashMap<>();
+    private final ConcurrentHashMap<String, String> pins = new ConcurrentHashMap<>();
 
     private static SparkSession site;
 
@@ -351,7 +355,6 @@ class ForeignTablesTest {
     }
 
     @Test
-    @KnownIssue(name = "same-program-not-resumed", failsWith = "OUTPUT_EXISTS")
     void aProgramThatWritesToDeltaOnlyOnceResumesItsNight(@TempDir Path out) {
         SparkSession program = site.newSession();
         program.range(1).createOrReplaceTempView("t");
@@ -367,19 +370,184 @@ class ForeignTablesTest {
     }
 
     @Test
-    @KnownIssue(name = "same-program-not-resumed", failsWith = "OUTPUT_EXISTS")
+    @KnownIssue(name = "same-program-not-resumed", failsWith = "FILE_NOT_FOUND")
     void aViewOverSeveralWildcardsIsResumedAfterAFileIsAdded(@TempDir Path home) {
         assertEquals("complete", resumedOver(home, "*.parquet", "part-*"));
     }
 
     @Test
-    @KnownIssue(name = "two-names-two-pins", failsWith = "by its path")
     void aTableHasOneStateUnderAllItsNames() {
         site.sql("CREATE TABLE named USING parquet AS SELECT 1 AS a");
         SparkSession night = batch(List.of());
         assertEquals(List.of("[1]"), rows(night, "FROM named"));
         site.sql("INSERT INTO named VALUES (2)");
         assertEquals(List.of("[1]"), rows(night, "FROM parquet.`" + lake + "/warehouse/named`"), "by its path");
+    }
+
+    /** Each spelling is the first to be read in turn. The others are first read after an append, by a resumed night. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void allPathsToAFolderReadOneState(int first, @TempDir Path home) throws IOException {
+        String table = "spelled" + first;
+        Path folder = home.resolve("payments");
+        site.sql("CREATE TABLE %s USING parquet PARTITIONED BY (day) LOCATION '%s' AS SELECT 1 AS a, 1 AS day"
+                .formatted(table, folder));
+        Path link = Files.createSymbolicLink(home.resolve("link"), folder);
+        List<String> queries = Stream.concat(
+                        Stream.of(table, "frame"),
+                        Stream.of(folder, "file://" + folder + "/", link, folder + "/day=1", folder + "/*/*.parquet")
+                                .map("parquet.`%s`"::formatted))
+                .map(source -> "SELECT a FROM " + source)
+                .toList();
+        Supplier<SparkSession> program = () -> {
+            SparkSession night = batch(List.of());
+            night.read().parquet(link.toString()).createOrReplaceTempView("frame");
+            return night;
+        };
+        assertEquals(List.of("[1]"), rows(program.get(), queries.get(first)));
+        site.sql("INSERT INTO " + table + " VALUES (2, 1), (3, 2)");
+        assertEquals(Collections.nCopies(7, List.of("[1]")), answers(program.get(), queries));
+        assertFails("day=2 has been added to", "FROM parquet.`" + folder + "/day=2`");
+
+        site.sql("INSERT OVERWRITE " + table + " VALUES (4, 1)");
+        assertFails("has been removed from", "FROM parquet.`" + link + "/day=*`");
+    }
+
+    @Test
+    void aCatalogsOldListingCatchesUpWithThePin() {
+        site.sql("CREATE TABLE behind USING parquet AS SELECT 7L AS id");
+        SparkSession night = batch(List.of());
+        night.table("behind");
+        append(1, "parquet", lake + "/warehouse/behind");
+        assertEquals(List.of("[0]", "[7]"), rows(night, "FROM parquet.`" + lake + "/warehouse/behind`"));
+        assertEquals(List.of("[0]", "[7]"), rows(night, "FROM behind"));
+    }
+
+    @Test
+    void namesThatAnEarlierBuildPinnedInTwoStatesAreNotBothRead() {
+        String folder = lake.resolve("twice").toString();
+        var earlier = new HashMap<String, String>();
+        for (String path : List.of(folder, "file:" + folder)) {
+            append(1, "parquet", folder);
+            pins.clear();
+            rows(batch(List.of()), "FROM parquet.`" + path + "`");
+            String name = DigestUtils.sha256Hex("Parquet table " + path);
+            earlier.put(name, pins.get(name));
+        }
+        pins.clear();
+        pins.putAll(earlier);
+        assertEquals(List.of("[0]"), rows(batch(List.of()), "FROM parquet.`" + folder + "`"));
+        assertFails("has read both states", "FROM parquet.`file:" + folder + "`");
+    }
+
+    @Test
+    void aTableOfIcebergOrDeltaHasOneStateUnderAllItsNames(@TempDir Path home) throws IOException {
+        site.sql("CREATE TABLE ice.db.aliased USING iceberg AS SELECT 1 AS a");
+        site.sql("CREATE TABLE aliased USING delta AS SELECT 1 AS a");
+        assertEquals(
+                "[[[1]], [[1]]]",
+                answers(batch(List.of()), List.of("FROM ice.db.aliased", "FROM aliased"))
+                        .toString());
+        site.sql("INSERT INTO ice.db.aliased VALUES (2)");
+        site.sql("INSERT INTO aliased VALUES (2)");
+
+        SparkSession resumed = batch(List.of());
+        resumed.conf().set("spark.sql.catalog.other", "org.apache.iceberg.spark.SparkCatalog");
+        resumed.conf().set("spark.sql.catalog.other.type", "hadoop");
+        resumed.conf()
+                .set(
+                        "spark.sql.catalog.other.warehouse",
+                        lake.resolve("ice").toUri().toString());
+        Path link = Files.createSymbolicLink(home.resolve("link"), lake.resolve("warehouse/aliased"));
+        for (String name : List.of("other.db.aliased", "ice.db.aliased.branch_main", "delta.`" + link + "`")) {
+            assertEquals(List.of("[1]"), rows(resumed, "FROM " + name), name);
+        }
+    }
+
+    @Test
+    void aListingKeepsItsPinWhenTheProgramGainsViews() {
+        String folder = lake.resolve("gaining").toString();
+        for (int run = 0; run < 2; run++) {
+            SparkSession night = site.newSession();
+            append(1, "parquet", folder);
+            night.read().parquet(folder).createOrReplaceTempView("cur");
+            night.sql("FROM cur").createOrReplaceTempView("old");
+            append(2, "parquet", folder);
+            night.read().parquet(folder).createOrReplaceTempView("cur");
+            pin(night);
+            if (run == 0) {
+                assertEquals(List.of("[3]"), rows(night, "SELECT count(*) FROM cur"));
+            } else {
+                night.sql("FROM old").createOrReplaceTempView("added_later");
+                night.read().parquet(folder).createOrReplaceTempView("anew");
+                List<String> counts = Stream.of("added_later", "old", "cur", "anew")
+                        .map(view -> "SELECT count(*) FROM " + view)
+                        .toList();
+                assertEquals(
+                        "[[[1]], [[1]], [[3]], [[3]]]", answers(night, counts).toString());
+            }
+        }
+    }
+
+    /** The catalog caches its tables, so the running night's table object sees the renames too. */
+    @Test
+    void aRenamedColumnChoosesNoFilesOfAPinnedSnapshot() {
+        SparkSession night = batch(List.of());
+        night.conf().set("spark.sql.catalog.ice.cache-enabled", true);
+        site.sql("CREATE TABLE ice.db.swapped USING iceberg AS SELECT 9 AS a, 1 AS b");
+        String query = "SELECT count(*), max(_pos) FROM ice.db.swapped WHERE a > 5";
+        assertEquals(List.of("[1,0]"), rows(night, query));
+        Stream.of(
+                        "RENAME COLUMN a TO c",
+                        "RENAME COLUMN b TO a",
+                        "ADD COLUMN d INT",
+                        "ADD PARTITION FIELD d",
+                        "WRITE ORDERED BY d")
+                .forEach(change -> night.sql("ALTER TABLE ice.db.swapped " + change));
+        for (SparkSession session : List.of(night, batch(List.of()))) {
+            assertEquals(List.of("[1,0]"), rows(session, query));
+            assertEquals(List.of("[9]"), rows(session, "SELECT a FROM ice.db.swapped WHERE a > 5"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ice.db.floats, iceberg", "delta_floats, delta", "parquet_floats, parquet", "orc_floats, orc"})
+    void filtersFindNanAndNegativeZero(String table, String format) {
+        String values = "SELECT id, d, float(d) AS f, named_struct('d', d) AS s FROM VALUES ";
+        String rows = "(1, double('NaN')), (2, -0.0D), (3, 5.0D) AS v(id, d)";
+        site.sql("CREATE TABLE %s USING %s AS %s (0, 1.0D), (0, 2.0D) AS v(id, d)".formatted(table, format, values));
+        site.sql("INSERT INTO %s SELECT /*+ COALESCE(1) */ * FROM (%s %s)".formatted(table, values, rows));
+        SparkSession pairwise = batch(List.of());
+        pairwise.conf().set("spark.hypercube.enabled", false);
+        for (SparkSession session : List.of(batch(List.of()), pairwise, site)) {
+            for (String column : List.of("d", "f", "s.d")) {
+                List<String> queries = Stream.of(
+                                "id FROM $ WHERE # > 100",
+                                "id FROM $ WHERE # = 0",
+                                "id FROM $ WHERE # >= 0 AND # < 1",
+                                "max(#) FROM $")
+                        .map(query -> "SELECT " + query.replace("$", table).replace("#", column))
+                        .toList();
+                assertEquals(
+                        "[[[1]], [[2]], [[2]], [[NaN]]]",
+                        answers(session, queries).toString(),
+                        column);
+            }
+        }
+    }
+
+    @Test
+    void aFilterOfCachedRowsFindsNan() {
+        var cached = site.sql("SELECT if(id = 1, double('NaN'), id) AS d FROM range(0, 3, 1, 1)")
+                .cache();
+        assertEquals(1, cached.where("d > 100").count());
+        site.conf().set("spark.hypercube.fixes", false);
+        try {
+            assertEquals(0, cached.where("d > 100").count(), "Spark no longer needs the fix");
+        } finally {
+            site.conf().unset("spark.hypercube.fixes");
+            cached.unpersist();
+        }
     }
 
     private static String resumedOver(Path home, String... wildcards) {
@@ -432,7 +600,7 @@ class ForeignTablesTest {
     }
 
     private void pin(SparkSession session) {
-        ForeignTables.pin(session, (name, proposal) -> pins.computeIfAbsent(name, absent -> proposal.get()));
+        ForeignTables.pin(session, new MemoryPinLog(pins));
     }
 
     private static JsonNode report(SparkSession session, String query) {

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * All that decides the answer of a night's query, besides its text. A result that was made in another context is not this
- * night's.
+ * All that decides the answer of a night's query, besides its text and its {@link Provenance}. A result that was made in
+ * another context is not this night's.
  *
  * @param load the id of the load that made the version, which tells it from another store's version of that number
  * @param settings those that the command gave
- * @param definitions gives what else a query's text may take from its session, such as temporary views
+ * @param sessionSettings gives the other settings that a query's text takes from its session
  * @param pairwise like {@code reduce}, this changes no answer, and is only recorded
  */
 public record BatchContext(
@@ -22,7 +22,7 @@ public record BatchContext(
         String load,
         String timeZone,
         Map<String, String> settings,
-        Function<String, Map<String, String>> definitions,
+        Function<String, Map<String, String>> sessionSettings,
         boolean pairwise,
         boolean reduce) {
     /** The version of a night that began on an empty store, and so reads only other tables. */
@@ -39,7 +39,7 @@ public record BatchContext(
                         && !key.equals(ResultFormat.SETTING)
                         && !(key.startsWith(SessionSettingsGuard.PARAMETER) && sql.contains(":"))
                         && !sql.contains("${"));
-        deciding.putAll(definitions.apply(sql));
+        deciding.putAll(sessionSettings.apply(sql));
         return Json.write(List.of(load, timeZone, deciding));
     }
 }

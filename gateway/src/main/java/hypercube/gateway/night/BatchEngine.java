@@ -41,6 +41,9 @@ public interface BatchEngine {
     /** Finds the query's mistakes, and tells the engine what it joins on. A query that is slow to plan comes back as it is. */
     PendingQuery check(PendingQuery query);
 
+    /** Analyses the query as a run would, and pins the tables that it names. It reads no row. */
+    Provenance provenanceOf(PendingQuery query);
+
     /** Prepares for the queries that have been checked so far. Nothing depends on its end or its success. */
     void lookAhead();
 

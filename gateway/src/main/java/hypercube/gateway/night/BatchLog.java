@@ -151,6 +151,13 @@ final class BatchLog {
         complete(name, heard ? run : run.ended(report, clock.millis(), null), report);
     }
 
+    /** Whether this submission has already taken that run's result for the query's, at this gateway or an earlier one. */
+    synchronized boolean hasAccepted(String name, String runId) {
+        var entry = entries.get(name);
+        return entry.status() == BatchQueryRecord.Status.COMPLETE
+                && entry.runs().get(entry.runs().size() - 1).id().equals(runId);
+    }
+
     /** Returns whether this is news. */
     synchronized boolean nameRunaway(String name) {
         return runaways.add(name);

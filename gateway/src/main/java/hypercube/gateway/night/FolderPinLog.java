@@ -2,25 +2,25 @@ package hypercube.gateway.night;
 
 import hypercube.spark.foreign.PinLog;
 import java.io.FileNotFoundException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
-import java.util.function.Supplier;
+import org.apache.commons.lang3.function.Failable;
 
 /** Keeps each table's pin beside the night's results, where whoever resumes the night finds it. */
 record FolderPinLog(NightFolder folder) implements PinLog {
     @Override
-    public String first(String name, Supplier<String> proposal) {
-        String file = "_pins/" + name + ".json";
-        try {
-            Optional<String> earlier = folder.read(file);
-            if (earlier.isPresent()) {
-                return earlier.get();
-            }
-            folder.writeIfAbsent(file, proposal.get());
-            return folder.read(file).orElseThrow(() -> new FileNotFoundException(folder + "/" + file));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public Optional<String> find(String name) {
+        return Failable.get(() -> folder.read(fileOf(name)));
+    }
+
+    @Override
+    public String first(String name, String proposal) {
+        return Failable.get(() -> {
+            folder.writeIfAbsent(fileOf(name), proposal);
+            return find(name).orElseThrow(() -> new FileNotFoundException(folder + "/" + fileOf(name)));
+        });
+    }
+
+    private static String fileOf(String name) {
+        return "_pins/" + name + ".json";
     }
 }

@@ -32,6 +32,7 @@ final class RetryingQueryRunner {
     private final RetryPolicy patience;
     private final ResultCopier copier;
     private final boolean share;
+    private final String submission;
     private final CompletableFuture<CodedFailure> stopped;
     private volatile boolean putsSuspectsOff = true;
 
@@ -48,6 +49,7 @@ final class RetryingQueryRunner {
         this.patience = new RetryPolicy(Duration.ofSeconds(terms.patienceSeconds()), logbook.clock());
         this.copier = new ResultCopier(out, engine);
         this.share = terms.share();
+        this.submission = terms.id();
         this.stopped = stopped;
     }
 
@@ -150,7 +152,7 @@ final class RetryingQueryRunner {
     }
 
     private void runOnce(PendingQuery task, Optional<QueryLease> turn) {
-        String id = RunIds.next(task.sql(), contextOf(task));
+        String id = RunIds.next(task.sql(), contextOf(task), submission);
         var run = QueryAttempt.begun(id, engine.gateway(), logbook.clock().millis());
         logbook.record(task.name(), run);
         runsInFlight.add(id);
@@ -183,16 +185,38 @@ final class RetryingQueryRunner {
     private boolean adoptOnce(PendingQuery task) throws IOException {
         var published = out.report(task.name());
         published.ifPresent(report -> {
-            if (!RunIds.isRunOf(task.sql(), contextOf(task), report.path("id").asText()) || !readsVersion(report)) {
-                throw new CodedException(
-                        ErrorCode.OUTPUT_EXISTS,
-                        "%s/%s holds the result of another text of the query, or of another version, store, time zone, --since or --set, or of another parameter, database, variable or temporary view or function. Remove it, and run the night again."
-                                .formatted(out, task.name()));
-            }
+            requireResultOf(task, report);
             copier.add(task.name(), report);
             logbook.adopt(task.name(), report);
         });
         return published.isPresent();
+    }
+
+    /**
+     * A takeover continues one submission, so it keeps that submission's results as an unbroken night would, and analyses
+     * nothing. Any other result needs proof.
+     */
+    private void requireResultOf(PendingQuery task, JsonNode report) {
+        String id = report.path("id").asText();
+        String context = contextOf(task);
+        if (!RunIds.isRunOf(task.sql(), context, id) || !readsVersion(report)) {
+            throw notKept(
+                    task,
+                    "the result of another text of the query, or of another version, store, time zone, --since, --set, parameter or database");
+        }
+        if (!RunIds.isRunOf(task.sql(), context, submission, id)
+                && !logbook.hasAccepted(task.name(), id)
+                && !engine.provenanceOf(task).matches(report)) {
+            throw notKept(
+                    task,
+                    "a result that may be outdated: a view, function, variable or table that the query uses has changed, or cannot be shown to be the same");
+        }
+    }
+
+    private CodedException notKept(PendingQuery task, String what) {
+        return new CodedException(
+                ErrorCode.OUTPUT_EXISTS,
+                "%s/%s holds %s. Remove it, and run the night again.".formatted(out, task.name(), what));
     }
 
     private String contextOf(PendingQuery task) {

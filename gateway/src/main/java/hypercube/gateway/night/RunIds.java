@@ -15,6 +15,15 @@ public final class RunIds {
         return prefix(sql, context) + UUID.randomUUID();
     }
 
+    /** The same for a night, whose runs also tell which submission made them. */
+    static String next(String sql, String context, String submission) {
+        return prefix(sql, context) + prefix(submission, "") + UUID.randomUUID();
+    }
+
+    static boolean isRunOf(String sql, String context, String submission, String id) {
+        return id.startsWith(prefix(sql, context) + prefix(submission, ""));
+    }
+
     static boolean isRunOf(String sql, String context, String id) {
         return id.startsWith(prefix(sql, context));
     }

@@ -33,6 +33,12 @@ public final class DirectCalls {
 
     static Optional<List<Row>> call(SparkSession session, String name, Map<String, ?> arguments, NightGrant grant) {
         return Optional.ofNullable(GatewayCatalog.PROCEDURES.get(name))
+                .flatMap(procedure -> call(session, procedure, arguments, grant));
+    }
+
+    static Optional<List<Row>> call(
+            SparkSession session, Procedure called, Map<String, ?> arguments, NightGrant grant) {
+        return Optional.of(called)
                 .filter(procedure -> fits(procedure.parameters(), arguments))
                 .map(procedure -> {
                     Object[] values = procedure.parameters().stream()

@@ -11,12 +11,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.apache.spark.sql.catalyst.analysis.V2TableReference;
 import org.apache.spark.sql.catalyst.expressions.AesEncrypt;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
@@ -25,22 +23,16 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
-import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
 import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
-import org.apache.spark.sql.catalyst.plans.logical.View;
+import org.apache.spark.sql.catalyst.plans.logical.UnionLoop;
+import org.apache.spark.sql.catalyst.plans.logical.UnionLoopRef;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
-import org.apache.spark.sql.catalyst.util.GenericArrayData;
-import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.classic.Dataset;
-import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
-import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DatetimeType;
@@ -51,7 +43,6 @@ import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.CalendarInterval;
 import org.apache.spark.unsafe.types.UTF8String;
 import scala.Enumeration;
-import scala.Option;
 import scala.Product;
 
 /**
@@ -64,56 +55,32 @@ import scala.Product;
  * <p>A query has no digest if it depends on chance, the clock or the user, or if its plan holds an object of a kind that
  * is not known here, such as a listing of files.
  */
-final class PlanDigest {
-    private static final String SNAPSHOT = "hypercube.snapshot";
+sealed class PlanDigest permits ProvenanceDigest {
+    static final String SNAPSHOT = "hypercube.snapshot";
     private static final Pattern TIME_OF_DAY = Pattern.compile("[\\s\\p{Cntrl}]*+(T|\\d++:)");
-
-    /** Spark puts this into the metadata of a column that is taken from a DataFrame, and so into the types of structs. */
-    private static final Pattern DATASET_NUMBER = Pattern.compile("\"__dataset_id\":\\d++");
 
     private final Hasher hasher = Hashing.sha256().newHasher();
 
     /** Each analysis numbers columns, CTEs and common expressions anew, so they are hashed in order of appearance. */
     private final Map<Object, Integer> ordinals = new HashMap<>();
 
-    /** Whether only what is asked counts, and not the rows, the time or the chance that it meets. */
-    private final boolean isOfDefinition;
-
-    /** Whether files count by {@link ForeignTables#requestOf}, where they have one. */
-    private final boolean isByRequests;
-
-    private PlanDigest(boolean isOfDefinition, boolean isByRequests) {
-        this.isByRequests = isByRequests;
-        this.isOfDefinition = isOfDefinition;
-    }
-
-    /** For a DataFrame, what the text is for a query. Tables count by their names, and files by their paths. */
-    static Optional<String> ofDefinition(LogicalPlan plan) {
-        return new PlanDigest(true, false).hashOf(plan);
-    }
-
-    /** The same, but a version of Delta Lake counts too, and a wildcard over Parquet files counts as it was written. */
-    static Optional<String> ofRequest(LogicalPlan plan) {
-        return new PlanDigest(true, true).hashOf(plan);
-    }
-
-    private Optional<String> hashOf(LogicalPlan plan) {
-        return add(plan) ? Optional.of(hasher.hash().toString()) : Optional.empty();
-    }
-
     static Optional<String> of(Dataset<?> query) {
-        var digest = new PlanDigest(false, false);
+        var digest = new PlanDigest();
         var settings = new TreeMap<>(asJava(query.sparkSession().conf().getAll()));
         settings.keySet().removeIf(key -> !key.startsWith("spark.sql."));
         boolean whole = digest.add(settings.toString())
                 && digest.add(query.schema())
                 && digest.add(ForeignTables.withSnapshots(
                         query.sparkSession(), query.queryExecution().analyzed()));
-        return whole ? Optional.of(digest.hasher.hash().toString()) : Optional.empty();
+        return whole ? Optional.of(digest.hash()) : Optional.empty();
+    }
+
+    String hash() {
+        return hasher.hash().toString();
     }
 
     /** False if the part leaves the query without a digest. */
-    private boolean add(Object part) {
+    boolean add(Object part) {
         if (part instanceof SubqueryAlias alias) {
             return add(alias.child());
         }
@@ -135,51 +102,27 @@ final class PlanDigest {
             return addAll(asJava(elements));
         } else if (part instanceof GenericInternalRow row) {
             return addAll(Arrays.asList(row.values()));
-        } else if (isOfDefinition) {
-            return addDefinitionOf(part);
-        } else if (part instanceof DataSourceV2Relation scan) {
+        }
+        return addNode(part);
+    }
+
+    /** For all but plain values and lists. */
+    boolean addNode(Object part) {
+        if (part instanceof DataSourceV2Relation scan) {
             String snapshot = scan.table().properties().get(SNAPSHOT);
             return snapshot != null && scan.options().isEmpty() && add(snapshot) && add(scan.output());
         }
         return part instanceof Product node && !varies(node) && addFieldsOf(node);
     }
 
-    private boolean addDefinitionOf(Object part) {
-        if (part instanceof DataSourceV2Relation scan) {
-            return addAll(List.of(scan.name(), textOf(scan.options()), scan.timeTravelSpec(), scan.output()));
-        } else if (part instanceof V2TableReference table) {
-            return addAll(List.of(table.name(), textOf(table.options()), table.output()));
-        } else if (part instanceof LogicalRelation scan && scan.relation() instanceof HadoopFsRelation files) {
-            Option<String> request = isByRequests ? ForeignTables.requestOf(scan) : Option.empty();
-            String paths = request.isDefined()
-                    ? request.get()
-                    : files.location().rootPaths().mkString("\n");
-            return addAll(List.of(paths, textOf(asJava(files.options())), scan.output()));
-        } else if (part instanceof View view) {
-            return add(view.child());
-        } else if (part instanceof UnsafeRow row) {
-            return add(row.getBytes());
-        } else if (part instanceof NamedLambdaVariable variable) {
-            return addAll(List.of(variable.dataType(), variable.nullable(), variable.exprId()));
-        } else if (part instanceof scala.collection.Map<?, ?> options) {
-            return add(options.toList());
-        } else if (part instanceof GenericArrayData constant) {
-            return addAll(Arrays.asList(constant.array()));
-        } else if (part instanceof MapData constant) {
-            return add(constant.keyArray()) && add(constant.valueArray());
-        }
-        return part instanceof Product node && addFieldsOf(node);
-    }
-
-    private static String textOf(Map<String, String> options) {
-        return new TreeMap<>(options).toString();
-    }
-
-    private boolean addFieldsOf(Product node) {
+    boolean addFieldsOf(Product node) {
         for (int field = 0; field < node.productArity(); field++) {
             Object value = node.productElement(field);
-            boolean numbersACte =
-                    (node instanceof CTERelationDef || node instanceof CTERelationRef) && value instanceof Long;
+            boolean numbersACte = value instanceof Long
+                    && (node instanceof CTERelationDef
+                            || node instanceof CTERelationRef
+                            || node instanceof UnionLoop
+                            || node instanceof UnionLoopRef);
             if (!(numbersACte ? addOrdinalOf(value) : add(value))) {
                 return false;
             }
@@ -192,7 +135,7 @@ final class PlanDigest {
         return !(node instanceof NamedExpression column) || add(column.exprId());
     }
 
-    private boolean addAll(Collection<?> parts) {
+    boolean addAll(Collection<?> parts) {
         return add(parts.size()) && parts.stream().allMatch(this::add);
     }
 
@@ -200,8 +143,7 @@ final class PlanDigest {
         return add(ordinals.computeIfAbsent(identifier, first -> ordinals.size()));
     }
 
-    private boolean addText(String written) {
-        String text = isOfDefinition ? DATASET_NUMBER.matcher(written).replaceAll("") : written;
+    boolean addText(String text) {
         hasher.putInt(text.length()).putUnencodedChars(text);
         return true;
     }

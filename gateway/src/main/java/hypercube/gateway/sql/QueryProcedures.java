@@ -11,6 +11,7 @@ import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
+import hypercube.gateway.night.Provenance;
 import hypercube.gateway.page.NetworkPage;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Supplier;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.connect.proto.SQL;
@@ -96,6 +98,14 @@ final class QueryProcedures {
                                     ? publish(call, run, query)
                                     : handOver(call, run, query))));
 
+    /** Only a night calls this, so the catalog does not list it. */
+    static final Procedure PROVENANCE = new Procedure(
+            "provenance",
+            "Tells what a run of a night's query would be computed from.",
+            ANALYST,
+            List.of(SQL, optional("analyst", StringType)),
+            call -> planned(call, () -> provenance(call)));
+
     private interface QueryBody {
         ProcedureResult answer(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception;
     }
@@ -138,9 +148,19 @@ final class QueryProcedures {
             return PlanningLimit.within(PlanningLimit.ForABatch(), () -> checked(call))
                     .orElseGet(() -> ProcedureResult.row(CHECK_COLUMNS, null, null, 0.0));
         }
+        return planned(call, () -> checked(call));
+    }
+
+    private static ProcedureResult provenance(ProcedureCall call) {
+        Provenance found = ProvenanceDigest.provenanceOf(
+                QueryAnalyzer.analyseForBatch(call, QueryAnalyzer.authorOf(call), call.text("sql")));
+        return ProcedureResult.row("digest STRING, follows_from_text BOOLEAN", found.digest(), found.followsFromText());
+    }
+
+    private static ProcedureResult planned(ProcedureCall call, Supplier<ProcedureResult> planning) {
         Duration limit =
                 GatewaySetting.PLANNING_TIMEOUT.duration(call.serverContext().conf());
-        return PlanningLimit.within(limit, () -> checked(call))
+        return PlanningLimit.within(limit, planning::get)
                 .orElseThrow(() -> QueryLifecycle.plannedTooLong().exception());
     }
 
@@ -211,7 +231,7 @@ final class QueryProcedures {
         run.query().note("out", out.toString());
         call.serverContext().beginWriting(run.query());
         try (var publisher = new ResultPublisher(out, call.grant().lastRename())) {
-            ResultFiles result = result(run, query, publisher.scratch());
+            ResultFiles result = result(call, run, query, publisher.scratch());
             publisher.publish(result, report(run, query, result));
             return ProcedureResult.row(RUN_COLUMNS, report(run, query, result), null);
         }
@@ -227,7 +247,7 @@ final class QueryProcedures {
                 .writingWhen(() ->
                         Failable.getAsBoolean(() -> GatewayFiles.of(scratch).exists(scratch)));
         try {
-            ResultFiles result = result(run, query, scratch);
+            ResultFiles result = result(call, run, query, scratch);
             if (!result.parts().isEmpty()) {
                 call.serverContext().requireRoomFor(call.user());
             }
@@ -247,7 +267,12 @@ final class QueryProcedures {
         return preview;
     }
 
-    private static ResultFiles result(QueryLifecycle run, Dataset<Row> query, Path scratch) throws Exception {
+    private static ResultFiles result(ProcedureCall call, QueryLifecycle run, Dataset<Row> query, Path scratch)
+            throws Exception {
+        if (call.find("analyst", String.class).isPresent()) {
+            run.query()
+                    .note(Provenance.FIELD, ProvenanceDigest.provenanceOf(query).digest());
+        }
         PlanDigest.of(query).ifPresent(digest -> run.query().note("plan_digest", digest));
         run.admit();
         ResultFiles result =

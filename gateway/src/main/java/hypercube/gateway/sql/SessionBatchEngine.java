@@ -22,6 +22,7 @@ import hypercube.gateway.night.BatchEngine;
 import hypercube.gateway.night.NightSubmission;
 import hypercube.gateway.night.NightUsage;
 import hypercube.gateway.night.PendingQuery;
+import hypercube.gateway.night.Provenance;
 import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.quarantine.QueryFingerprint;
 import hypercube.gateway.query.QueryLifecycle;
@@ -57,7 +58,7 @@ final class SessionBatchEngine implements BatchEngine {
     private final SparkSession session;
     private final NightSubmission night;
     private final Map<String, String> chosenSettings;
-    private final SessionDefinitions definitions;
+    private final QuerySettings querySettings;
     private NightUsage counters = NightUsage.NONE;
 
     SessionBatchEngine(ServerContext server, SparkSession session, NightSubmission night) {
@@ -66,7 +67,7 @@ final class SessionBatchEngine implements BatchEngine {
         this.night = night;
         this.chosenSettings = Optional.ofNullable(night.options().settings())
                 .orElse(Maps.filterKeys(night.session().settings(), key -> !key.equals(STORE_ROOT)));
-        this.definitions = new SessionDefinitions(session);
+        this.querySettings = new QuerySettings(session);
     }
 
     @Override
@@ -99,7 +100,7 @@ final class SessionBatchEngine implements BatchEngine {
                 load,
                 timeZone,
                 chosenSettings,
-                definitions::usedBy,
+                querySettings::usedBy,
                 isOff("spark.hypercube.enabled"),
                 !isOff("spark.hypercube.reduce"));
     }
@@ -133,12 +134,18 @@ final class SessionBatchEngine implements BatchEngine {
     @Override
     public PendingQuery check(PendingQuery query) {
         return BackgroundThreads.supply(() -> {
-                    Row answer = callWith(query, "check", Map.of("expect", true), NightGrant.NONE);
+                    Row answer = callWith(query, named("check"), Map.of("expect", true), NightGrant.NONE);
                     return query.checked(
                             Optional.ofNullable(answer.getAs("plan_digest")), answer.<Double>getAs("weight"));
                 })
                 .completeOnTimeout(query, LONGEST_CHECK.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    @Override
+    public Provenance provenanceOf(PendingQuery query) {
+        Row answer = callWith(query, QueryProcedures.PROVENANCE, Map.of(), NightGrant.NONE);
+        return new Provenance(answer.getString(0), answer.getBoolean(1));
     }
 
     @Override
@@ -184,7 +191,7 @@ final class SessionBatchEngine implements BatchEngine {
         target.ifPresent(folder -> arguments.put("out", folder.url()));
         Row answer = callWith(
                 query,
-                "run",
+                named("run"),
                 arguments,
                 new NightGrant(turn, target.map(Target::rename).orElse(GatewayFiles::rename)));
         return new Answer(Json.read(answer.getAs("report"), ObjectNode.class), answer.getAs("parquet"));
@@ -201,7 +208,7 @@ final class SessionBatchEngine implements BatchEngine {
                 target.url(),
                 "report",
                 Json.write(report));
-        call("copy_result", arguments, new NightGrant(Optional.empty(), target.rename()));
+        call(named("copy_result"), arguments, new NightGrant(Optional.empty(), target.rename()));
     }
 
     @Override
@@ -252,10 +259,11 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     /** Does for a night's query what the server does for a request, before it is parsed. */
-    private Row callWith(PendingQuery query, String procedure, Map<String, ?> more, NightGrant grant) {
+    private Row callWith(PendingQuery query, Procedure procedure, Map<String, ?> more, NightGrant grant) {
         var arguments = new HashMap<String, Object>(more);
         arguments.putAll(Map.of("sql", query.sql(), "analyst", query.analyst()));
-        var fingerprint = QueryFingerprint.ofText(night.user(), query.sql(), procedure.equals("run"));
+        var fingerprint = QueryFingerprint.ofText(
+                night.user(), query.sql(), procedure.name().equals("run"));
         Optional<Quarantine.Permit> permit =
                 server.quarantine().map(Failable.asFunction(quarantine -> quarantine.enter(fingerprint.hash())));
         boolean hasRun = false;
@@ -273,10 +281,14 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     private Row call(String procedure, Map<String, ?> arguments) {
-        return call(procedure, arguments, NightGrant.NONE);
+        return call(named(procedure), arguments, NightGrant.NONE);
     }
 
-    private Row call(String procedure, Map<String, ?> arguments, NightGrant grant) {
+    private static Procedure named(String name) {
+        return GatewayCatalog.PROCEDURES.get(name);
+    }
+
+    private Row call(Procedure procedure, Map<String, ?> arguments, NightGrant grant) {
         VersionScope scope = VersionScope.open(session.sparkContext());
         try (scope) {
             return night.token()

@@ -2,9 +2,11 @@ package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import hypercube.core.error.CodedException;
@@ -18,9 +20,9 @@ import hypercube.gateway.night.BatchEngine;
 import hypercube.gateway.night.BatchOptions;
 import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.night.NightSubmission;
+import hypercube.gateway.night.Provenance;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataTypes;
@@ -105,13 +109,81 @@ class NightProceduresTest {
     }
 
     @Test
-    @KnownIssue(name = "night-keeps-outdated-result", failsWith = "The old result is kept")
     void aResultOfAnotherUdfIsNotKept() {
         session.udf().register("fee", (UDF0<Integer>) () -> 1, DataTypes.IntegerType);
+        assertEquals("", errorOf("SELECT fee() AS n"));
         assertEquals("", errorOf("SELECT fee() AS n"));
         session.udf().register("fee", (UDF0<Integer>) () -> 2, DataTypes.IntegerType);
         assertEquals(2, session.sql("SELECT fee()").first().getInt(0));
         assertEquals("OUTPUT_EXISTS", errorOf("SELECT fee() AS n"), "The old result is kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE GLOBAL TEMP VIEW fees AS SELECT %d AS n;FROM global_temp.fees",
+                "CREATE OR REPLACE TEMP VIEW fees AS SELECT rand(%d) AS n;FROM fees",
+                "CREATE OR REPLACE TEMPORARY FUNCTION fees() RETURNS TABLE RETURN SELECT rand(%d) AS n;FROM fees()"
+            })
+    void aResultOfAReplacedDefinitionIsNotKept(String statements) {
+        String[] definitionAndQuery = statements.split(";");
+        var errors = new ArrayList<String>();
+        for (int value : List.of(1, 1, 2, 1)) {
+            session.sql(definitionAndQuery[0].formatted(value));
+            errors.add(errorOf(definitionAndQuery[1]));
+        }
+        assertEquals(List.of("", "", "OUTPUT_EXISTS", ""), errors);
+    }
+
+    @Test
+    void aResultOfFilesWithoutAPinIsKeptUntilTheyChange(@TempDir Path files) throws IOException {
+        String sql = "FROM csv.`%s`".formatted(files);
+        Files.writeString(files.resolve("a.csv"), "1\n");
+        assertEquals(List.of("", ""), List.of(errorOf(sql), errorOf(sql)));
+        Files.writeString(files.resolve("b.csv"), "2\n");
+        assertEquals("OUTPUT_EXISTS", errorOf(sql));
+    }
+
+    /** A source of Spark's second interface tells no state. A takeover submits the night again under its id. */
+    @Test
+    void aResultOfAnUnknownStateIsKeptOnlyByItsOwnSubmission(@TempDir Path files) throws IOException {
+        session.conf().set("spark.sql.sources.useV1SourceList", "");
+        Files.writeString(files.resolve("a.csv"), "1\n");
+        session.read().csv(files.toString()).createOrReplaceTempView("loose");
+        var night = detached(Map.of("q", "FROM loose"));
+        assertEquals(1, completedBy(night, engineOf(night)));
+        assertEquals(1, completedBy(night, engineOf(night)));
+        assertEquals("OUTPUT_EXISTS", errorOf("FROM loose"));
+    }
+
+    @Test
+    void aTakeoverAnalysesNoFinishedQuery() {
+        var earlier = detached(Map.of("earlier", "FROM t"));
+        assertEquals(1, completedBy(earlier, engineOf(earlier)));
+        var night = detached(Map.of("earlier", "FROM t", "own", "SELECT 1"));
+        assertEquals(2, completedBy(night, engineOf(night)));
+
+        var called = new ConcurrentLinkedQueue<String>();
+        BatchEngine engine = engineOf(night);
+        BatchEngine watched = Reflection.newProxy(BatchEngine.class, (proxy, method, arguments) -> {
+            called.add(method.getName());
+            return method.invoke(engine, arguments);
+        });
+        assertEquals(2, completedBy(night, watched));
+        assertEquals(Set.of(), Sets.intersection(Set.copyOf(called), Set.of("provenanceOf", "check", "run")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FROM t, ''", "SELECT rand(), ''", "FROM rates, OUTPUT_EXISTS"})
+    void aResultOfAnEarlierBuildIsKeptIfItsTextSettlesIt(String sql, String error) throws IOException {
+        session.sql("CREATE OR REPLACE TEMP VIEW rates AS SELECT 1 AS n");
+        assertEquals("", errorOf(sql));
+        Path report = out.resolve("q/_report.json");
+        ObjectNode fields = Json.read(Files.readString(report), ObjectNode.class);
+        assertNotNull(fields.remove(Provenance.FIELD));
+        Files.writeString(report, Json.write(fields));
+        Files.deleteIfExists(out.resolve("q/._report.json.crc"));
+        assertEquals(error, errorOf(sql));
     }
 
     @Test
@@ -341,6 +413,13 @@ class NightProceduresTest {
                 BatchOptions.usual(),
                 NightSessions.describe(session),
                 true);
+    }
+
+    private static long completedBy(NightSubmission night, BatchEngine engine) {
+        return Failable.get(() -> new NightRegistry(Duration.ofDays(1))
+                .submit(night, () -> engine, 1).attend("").queries().stream()
+                        .filter(query -> query.resultRows() != null)
+                        .count());
     }
 
     private BatchEngine engineOf(NightSubmission night) {

@@ -2,20 +2,26 @@ package hypercube.spark.foreign
 
 import com.fasterxml.jackson.databind.JsonNode
 import com.fasterxml.jackson.databind.node.ObjectNode
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, LogicalRelationWithTable}
 
 /** A table of Delta Lake. Its state is a version. */
-private final class DeltaTable private (relation: LogicalRelation, index: Reflected) extends ForeignTable {
-  override def name: String =
-    s"Delta table ${index("path")}${index("versionToUse").as[Option[Long]].fold("")(version => s" as of $version")}"
+private final class DeltaTable private (relation: LogicalRelation, index: Reflected) extends VersionedTable {
+  override def name: String = s"Delta table ${index("path")}$travel"
 
-  override def request: Option[String] = Some(name)
+  /** A copy of the table's folder has the same id, so only the place tells them apart. */
+  override protected def identity: String =
+    s"Delta log in ${CanonicalPath(index("path").as[Path], index("deltaLog")("newDeltaHadoopConf").as[Configuration])}$travel"
 
-  override def describe(state: ObjectNode): Unit = {
+  private def travel: String = index("versionToUse").as[Option[Long]].fold("")(version => s" as of $version")
+
+  override protected def presentState: ObjectNode = {
     val snapshot = index("getSnapshot")
+    val state = StoredPins.newState()
     state.put("table", snapshot("metadata")("id").toString).put("version", snapshot("version").as[java.lang.Long])
   }
 

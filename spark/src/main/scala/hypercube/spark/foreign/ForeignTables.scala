@@ -4,7 +4,6 @@ import java.io.Closeable
 import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
 
-import com.fasterxml.jackson.databind.ObjectMapper
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.{classic, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, LeafNode, LogicalPlan}
@@ -14,8 +13,6 @@ object ForeignTables {
 
   /** Names the session's pins, so that Spark's copies of the session find them too. */
   private[foreign] val Setting = "hypercube.pins"
-
-  private val Json = new ObjectMapper
 
   private val open = new ConcurrentHashMap[String, TablePins]
 
@@ -32,8 +29,7 @@ object ForeignTables {
 
   /** The same for a batch that is only explained. The session can be used afterwards. */
   def pin(session: classic.SparkSession): Closeable = {
-    val states = new ConcurrentHashMap[String, String]
-    val pins = pin(session, (name, proposal) => states.computeIfAbsent(name, _ => proposal.get()))
+    val pins = pin(session, new MemoryPinLog(new ConcurrentHashMap[String, String]))
     () => {
       session.conf.unset(Setting)
       pins.close()
@@ -43,21 +39,21 @@ object ForeignTables {
   /** The analysed query with each such table as a snapshot. It pins those that the session has not read yet. */
   def withSnapshots(session: SparkSession, query: LogicalPlan): LogicalPlan = pinned(session, query, mayLayOut = true)
 
-  /** What a relation's reader asked for, where its root paths do not tell it: a version of Delta Lake, or a wildcard. */
-  def requestOf(relation: LogicalPlan): Option[String] = ForeignTable.of(relation).flatMap(_.request)
-
-  /** The value that the session's batch first gave under this name, also before it was resumed. */
-  def firstValue(session: SparkSession, name: String, value: String): String = idOf(session).fold(value) { id =>
-    val proposal = Json.createObjectNode().put("name", name).put("value", value)
-    Json.readTree(pinsOf(id).first(name, proposal.toString)).get("value").asText
-  }
+  /** The analysed query with a [[TableState]] for each such table, and for other files. It reads none of their rows. */
+  def withStates(session: SparkSession, query: LogicalPlan): LogicalPlan =
+    ViewListings.withInnermostViews(query).transformUpWithSubqueries { case leaf: LeafNode =>
+      val pinned = idOf(session).zip(ForeignTable.of(leaf)).map { case (id, table) =>
+        TableState(pinsOf(id).idOf(table), isPinned = true, leaf.output)
+      }
+      pinned.orElse(TableState.ofListing(leaf)).getOrElse(leaf)
+    }
 
   private def pinsOf(id: String): TablePins =
     Option(open.get(id)).getOrElse(throw new CodedException(ErrorCode.CANCELLED, "The night has ended."))
 
   private[foreign] def pinned(session: SparkSession, plan: LogicalPlan, mayLayOut: => Boolean): LogicalPlan =
     idOf(session).filterNot(_ => plan.isStreaming || plan.exists(_.isInstanceOf[Command])).fold(plan) { id =>
-      ViewListings.noted(plan, session).transformUpWithSubqueries {
+      ViewListings.withInnermostViews(plan).transformUpWithSubqueries {
         case leaf: LeafNode if !PinnedRelations.isPinned(leaf) =>
           ForeignTable
             .of(leaf)

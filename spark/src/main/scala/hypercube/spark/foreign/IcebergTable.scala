@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 
 import com.fasterxml.jackson.databind.JsonNode
 import com.fasterxml.jackson.databind.node.ObjectNode
-import org.apache.hadoop.fs.Path
+import org.apache.commons.lang3.StringUtils
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.connector.catalog.{Identifier, Table, TableCatalog}
@@ -17,7 +17,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  * none, so the state of such a table is its metadata file, which a busy table keeps for less long. So is that of an
  * incremental read, which Iceberg refuses to make as of a snapshot.
  */
-private final class IcebergTable private (relation: DataSourceV2Relation) extends ForeignTable {
+private final class IcebergTable private (relation: DataSourceV2Relation) extends VersionedTable {
   private val loaded = Reflected(relation.table)
   private val table = loaded("table")
 
@@ -28,21 +28,28 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
   override lazy val name: String = {
     val spelled = (relation.catalog.map(_.name) ++ relation.identifier.map(IcebergTable.textOf)).mkString(".")
     val folded = Some(spelled.toLowerCase(Locale.ROOT)).filter(_ == spelled || goesByLowerCaseToo).getOrElse(spelled)
-    val branch = loaded("branch").toOption.map(_.toString).filter(_ != "main")
     (Seq("Iceberg table", folded) ++ branch ++ relation.timeTravelSpec.map(_.toString) ++ increment).mkString(" ")
   }
 
+  override protected def identity: String = {
+    val part = branch ++ loaded.field("timeTravel").toOption ++ increment
+    (Seq("Iceberg UUID", relation.table.id, "in", table("location")) ++ part).mkString(" ")
+  }
+
+  private def branch: Option[String] = loaded("branch").toOption.map(_.toString).filter(_ != "main")
+
   override def reading: String = relation.options.asScala.toSeq.sorted.mkString
 
-  override def describe(state: ObjectNode): Unit = {
+  override protected def presentState: ObjectNode = {
     val snapshot = loaded("snapshotId").toOption
     // A branch has the table's present columns, however it is named. A tag or a snapshot has those of its own time.
     val isHead = latest(table) == relation.table
     def isAlteredSince(id: Reflected) = table("snapshot", id.value)("schemaId") != table("schema")("schemaId")
-    state.put("table", relation.table.id)
+    val state = StoredPins.newState().put("table", relation.table.id)
     snapshot.foreach(id => state.put("snapshot", id.as[java.lang.Long]))
     if (increment.nonEmpty || snapshot.forall(id => isHead && isAlteredSince(id)))
       state.put("metadata", latestMetadataFile)
+    state
   }
 
   override def open(state: JsonNode, session: SparkSession): LogicalPlan = {
@@ -65,18 +72,42 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
     if (table("snapshot", Long.box(snapshot)).toOption.isEmpty)
       throw LostPin(s"The night reads snapshot $snapshot of the $name, which has expired.")
     val travel = loaded.callStatic("org.apache.iceberg.spark.TimeTravel", "version", snapshot.toString)
-    loaded.callStatic(IcebergTable.SparkTable, "create", table.value, travel.value).as[Table]
+    loaded.callStatic(IcebergTable.SparkTable, "create", heldAt(snapshot).value, travel.value).as[Table]
   }
+
+  /**
+   * A copy of the table that no later change reaches. While a snapshot is the newest, Iceberg chooses its files by the
+   * table's present columns, even in time travel. So the copy then has the snapshot's columns.
+   */
+  private def heldAt(snapshot: Long): Reflected = {
+    val present = table("operations")("current")
+    val isNewest = present("currentSnapshot").toOption.exists(_("snapshotId").value == Long.box(snapshot))
+    val columns = present("snapshot", Long.box(snapshot))("schemaId").toOption
+    val held = columns.filter(own => isNewest && own != present("currentSchemaId")).fold(present) { own =>
+      // Only writers use the default partitioning and order, and those may name newer columns.
+      val unpartitioned = loaded.callStatic("org.apache.iceberg.PartitionSpec", "unpartitioned")
+      val unsorted = loaded.callStatic("org.apache.iceberg.SortOrder", "unsorted")
+      val builder = loaded.callStatic("org.apache.iceberg.TableMetadata", "buildFrom", present.value)
+      builder("setCurrentSchema", own.value)
+      builder("setDefaultPartitionSpec", unpartitioned.value)("setDefaultSortOrder", unsorted.value)
+      builder("withMetadataLocation", present("metadataFileLocation").value)("discardChanges")("build")
+    }
+    val answers = Map("current" -> held.value, "refresh" -> held.value)
+    tableOver(table("operations").answering("org.apache.iceberg.TableOperations", answers))
+  }
+
+  private def tableOver(operations: Reflected): Reflected =
+    loaded.construct("org.apache.iceberg.BaseTable", operations.value, table("name").value)
 
   private def latestMetadataFile: String = table("operations")("current")("metadataFileLocation").toString
 
-  /** A night's owner can write its pins, and must not reach another table by them. */
+  /** Only the file's name counts. The table's names may spell its folder differently, and a night's owner can write its pins. */
   private def describedBy(metadataFile: String): Table = {
-    val isItsOwn = new Path(metadataFile).getParent == new Path(latestMetadataFile).getParent
-    if (!isItsOwn || !table("io")("newInputFile", metadataFile)("exists").as[Boolean])
+    val own =
+      StringUtils.substringBeforeLast(latestMetadataFile, "/") + "/" + StringUtils.substringAfterLast(metadataFile, "/")
+    if (!table("io")("newInputFile", own)("exists").as[Boolean])
       throw LostPin(s"The night reads the $name as of $metadataFile, which the table no longer has.")
-    val operations = loaded.construct("org.apache.iceberg.StaticTableOperations", metadataFile, table("io").value)
-    latest(loaded.construct("org.apache.iceberg.BaseTable", operations.value, table("name").value))
+    latest(tableOver(loaded.construct("org.apache.iceberg.StaticTableOperations", own, table("io").value)))
   }
 
   private def latest(of: Reflected): Table = {

@@ -28,44 +28,53 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
   override def name: String = {
     val place = relation.catalogTable
       .map(_.qualifiedName)
-      .orElse(files.options.get(WrittenPath).orElse(files.options.get("path")).map(new Path(_).toString))
+      .orElse(writtenPath.map(new Path(_).toString))
       .getOrElse(files.location.rootPaths.mkString(", "))
-    val choosing = options.filter { case (option, _) => ListingOptions.exists(_.equalsIgnoreCase(option)) }
-    val view = files.options.get(ViewListings.Owner).fold("")(own => s" of the view $own")
-    s"Parquet table $place${choosing.mkString}$view"
+    s"Parquet table $place${listingOptions.mkString}${view.fold("")(own => s" of the view $own")}"
   }
 
-  override def equalPin: Option[String] = files.options.get(ViewListings.EqualPin)
+  def listing: FileIndex = files.location
 
-  /** With the legacy setting, the option may be only one of several paths. */
-  override def request: Option[String] = files.options
-    .get("path")
-    .filter(path => path.exists(Wildcards.contains(_)) && relation.catalogTable.isEmpty)
-    .filterNot(_ => files.sparkSession.sessionState.conf.legacyPathOptionBehavior)
-    .map(new Path(_))
-    .map { path =>
-      val settings = files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
-      path.getFileSystem(settings).makeQualified(path).toString
-    }
+  /** The view of a DataFrame that holds the listing. */
+  def view: Option[String] = files.options.get(ViewListings.Owner)
+
+  def hasWildcard: Boolean = relation.catalogTable.isEmpty && writtenPath.exists(_.exists(Wildcards.contains(_)))
+
+  /** Whether it asks for all of the files below one path. */
+  def isAllOfItsRoot: Boolean = listing.rootPaths.size == 1 && !hasWildcard && listingOptions.isEmpty
+
+  def hadoopOptions: Map[String, String] = files.options
+
+  private def writtenPath: Option[String] = files.options.get(WrittenPath).orElse(files.options.get("path"))
+
+  private def listingOptions = options.filter { case (option, _) => ListingOptions.exists(_.equalsIgnoreCase(option)) }
 
   override def reading: String = files.dataSchema.json + options.mkString
 
-  override def describe(state: ObjectNode): Unit = {
+  override def pin(pins: StoredPins, session: SparkSession): JsonNode = new FolderPins(this, pins, session).pin(Nil)
+
+  /** The listing without the files that are to be left out. */
+  def stateWithout(isLeftOut: Path => Boolean): ObjectNode = {
+    val state = StoredPins.newState()
     val columns = state.putObject("partition_columns")
     for (column <- files.partitionSchema) columns.put(column.name, column.dataType.typeName)
     val partitions = state.putArray("partitions")
-    for (partition <- files.location.listFiles(Nil, Nil)) {
+    for {
+      partition <- files.location.listFiles(Nil, Nil)
+      kept = partition.files.filterNot(file => isLeftOut(file.getPath)) if kept.nonEmpty
+    } {
       val own = partitions.addObject()
       val (values, listed) = (own.putArray("values"), own.putArray("files"))
       for ((value, column) <- partition.values.toSeq(files.partitionSchema).zip(files.partitionSchema))
         values.add(Objects.toString(cast(Literal(value, column.dataType), StringType), null))
-      for (file <- partition.files)
+      for (file <- kept)
         listed
           .addObject()
           .put("uri", file.getPath.toUri.toString)
           .put("bytes", file.getLen)
           .put("modified", file.getModificationTime)
     }
+    state
   }
 
   override def open(state: JsonNode, session: SparkSession): LogicalPlan = {
@@ -102,7 +111,7 @@ private object ParquetFolder {
   /** A file that is skipped would take its rows from only the later queries. */
   private val Strict = Map("ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
 
-  def of(plan: LogicalPlan): Option[ForeignTable] = PartialFunction.condOpt(plan) {
+  def of(plan: LogicalPlan): Option[ParquetFolder] = PartialFunction.condOpt(plan) {
     case relation @ LogicalRelationWithTable(files: HadoopFsRelation, _) if isPlain(files) =>
       new ParquetFolder(relation, files)
   }
@@ -115,9 +124,15 @@ private object ParquetFolder {
     case _ => table
   }
 
-  /** Table formats extend Spark's reader and its listing, and their files alone do not tell their rows. */
-  def isPlain(files: HadoopFsRelation): Boolean = files.fileFormat.getClass == classOf[ParquetFileFormat] &&
+  def isPlain(files: HadoopFsRelation): Boolean =
+    files.fileFormat.getClass == classOf[ParquetFileFormat] && isListedBySpark(files)
+
+  /** Table formats have listings of their own, and their files alone do not tell their rows. */
+  def isListedBySpark(files: HadoopFsRelation): Boolean =
     files.location.getClass.getName.startsWith("org.apache.spark.sql.execution.")
+
+  def filesIn(state: JsonNode): Seq[FileStatus] =
+    state.get("partitions").asScala.toSeq.flatMap(_.get("files").asScala).map(statusOf)
 
   private def valuesOf(partition: JsonNode, schema: StructType): InternalRow =
     InternalRow.fromSeq(schema.zipWithIndex.map { case (column, at) =>

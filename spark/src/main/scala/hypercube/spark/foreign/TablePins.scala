@@ -3,7 +3,9 @@ package hypercube.spark.foreign
 import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.locks.ReentrantLock
 
-import com.fasterxml.jackson.databind.ObjectMapper
+import scala.util.Try
+
+import com.fasterxml.jackson.databind.JsonNode
 import org.apache.commons.codec.digest.DigestUtils
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
 import org.apache.spark.sql.catalyst.expressions.aggregate.Count
@@ -11,46 +13,82 @@ import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
 
-/** The tables that one batch has read, each in the state in which the first of its queries found it. */
-private final class TablePins(batch: SparkSession, log: PinLog) {
+/** The tables that one night has read, each in the state in which the first of its queries found it. */
+private final class TablePins(night: SparkSession, log: PinLog) {
   import TablePins._
 
-  private lazy val reader = new StockSession(batch)
+  private val pins = new StoredPins(log)
 
-  private val slots = new ConcurrentHashMap[(String, String), Slot]
+  private lazy val reader = new StockSession(night)
 
-  /** Queries that want one table wait for the first of them. If that one fails or is stopped, the next tries for itself. */
+  private val states = new Memo[State]
+  private val folders = new Memo[Set[String]]
+  private val tables = new Memo[PinnedTable]
+
+  /** The same only for readings that give the same rows, in any process. No row is read for it. */
+  def idOf(table: ForeignTable): String = stateOf(table).id
+
   def of(table: ForeignTable): PinnedTable = {
-    val slot = slots.computeIfAbsent(table.name -> table.reading, _ => new Slot)
-    slot.lock.lockInterruptibly()
-    try {
-      if (slot.table.isEmpty) slot.table = Some(pin(table))
-      slot.table.get
-    } finally slot.lock.unlock()
+    val state = stateOf(table)
+    tables(state.id)(reader.run { session =>
+      val source = table.open(state.json, session)
+      PinnedTable(state.id, count(source, session))(table.name, source, reader)
+    })
   }
 
-  def first(name: String, proposal: => String): String = log.first(DigestUtils.sha256Hex(name), () => proposal)
-
-  private def pin(table: ForeignTable): PinnedTable = reader.run { session =>
-    val shared = table.equalPin.map(first(_, describe(table)))
-    val state = first(table.name, shared.getOrElse(describe(table)))
-    val source = table.open(Json.readTree(state), session)
-    PinnedTable(DigestUtils.sha256Hex(state + table.reading), count(source, session))(table.name, source, reader)
+  private def stateOf(table: ForeignTable): State = table match {
+    case folder: ParquetFolder =>
+      remembered(folder, "query" -> folder.view.map(_ => new Same(folder.listing)))(pinWithViews(folder, _))
+    case _ => remembered(table, None)(table.pin(pins, _))
   }
+
+  /** A resumed program lists its folders again, so all views of a folder are pinned with it. One that fails, fails its own queries. */
+  private def pinWithViews(folder: ParquetFolder, session: SparkSession): JsonNode = {
+    def foldersOf(table: ParquetFolder) =
+      folders(table.listing.rootPaths -> table.isAllOfItsRoot)(new FolderPins(table, pins, session).folderIdentities)
+    val views = ViewListings.of(night)
+    def pinned(view: ParquetFolder) = remembered(view, "view" -> new Same(view.listing)) { _ =>
+      new FolderPins(view, pins, session).pin(ViewListings.namesOf(view, views))
+    }
+    for (view <- views) Try(Option.when(foldersOf(view).exists(foldersOf(folder)))(pinned(view)))
+    val own = views.filter(view => folder.view.nonEmpty && (view.listing eq folder.listing))
+    own.minByOption(_.name != folder.name).fold(folder.pin(pins, session))(pinned(_).json)
+  }
+
+  private def remembered(table: ForeignTable, listing: Any)(pin: SparkSession => JsonNode): State =
+    states((table.name, table.reading, listing)) {
+      val json = reader.run(pin)
+      State(json, DigestUtils.sha256Hex(table.name + json.toString + table.reading))
+    }
 }
 
 private object TablePins {
-  private final class Slot {
-    val lock = new ReentrantLock
-    var table: Option[PinnedTable] = None
+  private final case class State(json: JsonNode, id: String)
+
+  /** Compares by identity, since Spark calls two listings of one path equal. */
+  private final class Same(private val value: AnyRef) {
+    override def equals(other: Any): Boolean = PartialFunction.cond(other) { case same: Same => same.value eq value }
+
+    override def hashCode: Int = System.identityHashCode(value)
   }
 
-  private val Json = new ObjectMapper
+  /** Those who want one value wait for the first of them. If that one fails or is stopped, the next tries for itself. */
+  private final class Memo[T] {
+    private final class Slot {
+      val lock = new ReentrantLock
+      var value: Option[T] = None
+    }
 
-  private def describe(table: ForeignTable): String = {
-    val state = Json.createObjectNode().put("name", table.name)
-    table.describe(state)
-    state.toString
+    private val slots = new ConcurrentHashMap[Any, Slot]
+
+    def apply(key: Any)(make: => T): T = {
+      val slot = slots.computeIfAbsent(key, _ => new Slot)
+      slot.lock.lockInterruptibly()
+      try {
+        if (slot.value.isEmpty) slot.value = Some(make)
+        slot.value.get
+      } finally slot.lock.unlock()
+    }
   }
 
   /** Formats answer this from their metadata or their footers, unless rows have been deleted within files. */

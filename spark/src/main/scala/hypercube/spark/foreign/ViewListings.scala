@@ -5,46 +5,44 @@ import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, View}
 import org.apache.spark.sql.execution.datasources._
 
 /**
- * Gives each listing of Parquet files in a view of a DataFrame its own pin, since it keeps the files that it once found.
+ * The listings of Parquet files in views of DataFrames. Each has its own pin, since it keeps the files that it once found.
  *
- * A pin's name must be the same when the program runs again, so it is made of the path and the innermost view. Several
- * listings can have both in common: a view may read a folder twice, or be built on a view that was replaced later. These are
- * told apart by the first view that holds them, and by their place in it.
+ * A pin's name must be the same when the program runs again, so it is made of the path, the innermost view, and the
+ * listing's place in a view that holds it. A listing has one such name for each of those views, and a pin under any of them
+ * serves. So it does not matter which other views the program has.
  */
 private object ViewListings {
   val Owner = "hypercube.view"
-  val EqualPin = "hypercube.equal-pin"
 
-  def noted(query: LogicalPlan, session: SparkSession): LogicalPlan =
-    withInnermostViews(query).transformUpWithSubqueries {
-      case table @ LogicalRelationWithTable(files: HadoopFsRelation, _)
-          if files.options.contains(Owner) && files.location.isInstanceOf[PartitioningAwareFileIndex] =>
-        ParquetFolder.of(table).fold(table) { folder =>
-          withOptions(table, files, distinguishing(folder.name, files, viewsOf(session)))
-        }
-    }
+  /** Each listing that the session's views hold, once for each of its names. */
+  def of(session: SparkSession): Seq[ParquetFolder] = for {
+    view <- viewsOf(session).sortBy(nameOf)
+    namesakes <- listingsIn(view).groupBy { case (table, _) => ParquetFolder.of(table).get.name }.values
+    ((table, files), place) <- namesakes.zipWithIndex
+    innermost = files.options(Owner)
+    name =
+      if (innermost == nameOf(view) && place == 0) innermost
+      else s"$innermost (listing ${place + 1} in ${nameOf(view)})"
+    folder <- ParquetFolder.of(withOwner(table, files, name))
+  } yield folder
 
-  /** Listings are compared by identity, since Spark calls those of one path equal. */
-  private def distinguishing(name: String, files: HadoopFsRelation, views: Seq[View]): Map[String, String] = {
-    val innermost = files.options(Owner)
-    val namesakes = for {
-      view <- views.sortBy(view => (nameOf(view) != innermost, nameOf(view))).to(LazyList)
-      (listing, place) <- listingsIn(view, name).zipWithIndex
-    } yield (listing, nameOf(view), place)
-    namesakes.find(_._1 eq files.location) match {
-      case None | Some((_, `innermost`, 0)) => Map.empty
-      case Some((listing, holder, place)) =>
-        val equalsTheFirst = filesOf(namesakes.head._1) == filesOf(listing)
-        Map(Owner -> s"$innermost (listing ${place + 1} in $holder)") ++ Option.when(equalsTheFirst)(EqualPin -> name)
+  /** The names of this very listing, and then those of others that have found the same files. */
+  def namesOf(own: ParquetFolder, all: Seq[ParquetFolder]): Seq[String] = {
+    val (same, others) = all.partition(_.listing eq own.listing)
+    lazy val files = FileStamp.of(own.listing)
+    val equal = others.to(LazyList).filter { other =>
+      other.listing.rootPaths == own.listing.rootPaths && other.reading == own.reading &&
+      FileStamp.of(other.listing) == files
     }
+    (same.to(LazyList) #::: equal).map(_.name)
   }
 
-  private def withInnermostViews(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries {
+  def withInnermostViews(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries {
     case view: View if view.isTempViewStoringAnalyzedPlan =>
       view.transformUpWithSubqueries {
         case table @ LogicalRelationWithTable(files: HadoopFsRelation, _)
             if ParquetFolder.isPlain(files) && !files.options.contains(Owner) =>
-          withOptions(table, files, Map(Owner -> nameOf(view)))
+          withOwner(table, files, nameOf(view))
       }
   }
 
@@ -56,23 +54,16 @@ private object ViewListings {
     registered.flatMap(view => view.plan.map(View(view.tableMeta, isTempView = true, _)))
   }
 
-  private def listingsIn(view: View, name: String): Seq[FileIndex] = withInnermostViews(view).collectWithSubqueries {
-    case table @ LogicalRelationWithTable(files: HadoopFsRelation, _)
-        if ParquetFolder.of(table).exists(_.name == name) =>
-      files.location
-  }
-
-  private def filesOf(listing: FileIndex) =
-    listing
-      .listFiles(Nil, Nil)
-      .flatMap(_.files)
-      .map(file => (file.getPath, file.getLen, file.getModificationTime))
-      .toSet
+  private def listingsIn(view: View): Seq[(LogicalRelation, HadoopFsRelation)] =
+    withInnermostViews(view).collectWithSubqueries {
+      case table @ LogicalRelationWithTable(files: HadoopFsRelation, _)
+          if ParquetFolder.isPlain(files) && files.options.contains(Owner) &&
+            files.location.isInstanceOf[PartitioningAwareFileIndex] =>
+        (table, files)
+    }
 
   private def nameOf(view: View): String = view.desc.qualifiedName
 
-  private def withOptions(table: LogicalRelation, files: HadoopFsRelation, more: Map[String, String]) = {
-    val options = more.foldLeft(files.options) { case (all, (option, value)) => all.updated(option, value) }
-    table.copy(files.copy(options = options)(files.sparkSession))
-  }
+  private def withOwner(table: LogicalRelation, files: HadoopFsRelation, owner: String): LogicalRelation =
+    table.copy(files.copy(options = files.options.updated(Owner, owner))(files.sparkSession))
 }

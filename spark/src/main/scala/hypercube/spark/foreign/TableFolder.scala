@@ -1,0 +1,67 @@
+package hypercube.spark.foreign
+
+import java.io.FileNotFoundException
+
+import scala.jdk.CollectionConverters._
+
+import com.fasterxml.jackson.databind.node.ObjectNode
+import org.apache.hadoop.fs.{FileStatus, Path}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
+
+/** The folder of a table of files. Its files are those in it and in its partitions, such as `day=1`. */
+private final class TableFolder(val path: Path, options: Map[String, String], session: SparkSession) {
+  private val settings = session.sessionState.newHadoopConfWithOptions(options)
+
+  /** The same by whichever path the folder is named. */
+  lazy val identity: String = CanonicalPath(path, settings)
+
+  def holds(file: Path): Boolean = TableFolder.around(file.getParent) == path
+
+  /** The files that it has now. They are listed once, and only if they are asked for. */
+  lazy val present: Map[Path, FileStamp] = {
+    val children =
+      try path.getFileSystem(settings).listStatus(path).toSeq
+      catch { case _: FileNotFoundException => Seq.empty[FileStatus] }
+    val (files, folders) = children.filterNot(child => TableFolder.isHidden(child.getPath)).partition(_.isFile)
+    val partitions = folders.map(_.getPath).filter(TableFolder.isPartition)
+    val below = new InMemoryFileIndex(session, partitions, options.updated("recursiveFileLookup", "true"), None)
+    FileStamp.of((files ++ below.allFiles()).filter(file => file.getLen > 0 && holds(file.getPath)))
+  }
+
+  /** The files that the night first found here, by whichever path. They are stored by their names within the folder. */
+  def pinned(pins: StoredPins)(proposal: => Map[Path, FileStamp]): Map[Path, FileStamp] =
+    pins
+      .first(s"Folder $identity")(stateOf(proposal))
+      .get("files")
+      .properties
+      .asScala
+      .map { file =>
+        val stamp = FileStamp(file.getValue.get("bytes").asLong, file.getValue.get("modified").asLong)
+        new Path(path, new Path(null, null, "./" + file.getKey)) -> stamp
+      }
+      .toMap
+
+  private def stateOf(files: Map[Path, FileStamp]): ObjectNode = {
+    val state = StoredPins.newState()
+    val listed = state.putObject("files")
+    for ((file, stamp) <- files) {
+      val name = file.toUri.getPath.stripPrefix(path.toUri.getPath).stripPrefix("/")
+      listed.putObject(name).put("bytes", stamp.bytes).put("modified", stamp.modifiedMillis)
+    }
+    state
+  }
+}
+
+private object TableFolder {
+
+  /** The folder of the table that this one is, or is a partition of. */
+  def around(folder: Path): Path = if (isPartition(folder)) around(folder.getParent) else new Path(folder.toString)
+
+  private def isPartition(folder: Path): Boolean = folder.getName.contains("=")
+
+  /** Spark reads none of these. */
+  private def isHidden(child: Path): Boolean =
+    child.getName.startsWith(".") || child.getName.startsWith("_") && !isPartition(child) ||
+      child.getName.endsWith("._COPYING_")
+}
