@@ -5,12 +5,12 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.concat_ws;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.GatewaySetting;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -18,8 +18,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.fs.FileStatus;
@@ -44,11 +47,12 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** A DataFrame's write to a path at which another write has crashed, is being cancelled, or begins. */
 @Tag("slow")
 class RepeatedWritesTest {
+    private static final String PATIENCE = "hypercube.write.patience";
+
     private static SparkSession spark;
     private static volatile FailableRunnable<Exception> betweenTasks;
 
@@ -62,6 +66,7 @@ class RepeatedWritesTest {
                 .setMaster("local[1]")
                 .set("spark.ui.enabled", "false")
                 .set("spark.hadoop.fs.gated.impl", GatedFiles.class.getName())
+                .set("spark.hadoop." + PATIENCE, "10m")
                 .set(GatewaySetting.STORE.key(), store.toString());
         spark = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
     }
@@ -128,27 +133,16 @@ class RepeatedWritesTest {
     @Test
     void twoAppendsThatCreateAFolderAtOnceBothRemain() {
         var created = new File(out, "new");
-        GatedFiles.beforePublishing.set(() -> hundredRows(() -> {}).parquet(created.toString()));
-        hundredRows(() -> {}).parquet("gated:" + created);
+        Runnable append = () -> hundredRows(() -> {}).parquet("gated:" + created);
+        meet(GatedFiles.beforePublishing, append, append);
         assertEquals(200, spark.read().parquet(created.toString()).count());
     }
 
-    /** The two overwrites began in the same moment, so neither has stopped the other. */
     @ParameterizedTest
     @ValueSource(strings = {"overwrite", "append"})
-    void anOverwriteGivesWayToAWriteThatIsPublishing(String mode) throws IOException {
-        var job = Job.getInstance();
-        var folder = new Path(out.toURI());
-        String protocol = spark.sessionState().conf().fileCommitProtocolClass();
-        var other = FileCommitProtocol.instantiate(protocol, "other", folder.toString(), false);
-        other.deleteWithJob(folder.getFileSystem(job.getConfiguration()), new Path(folder.toString()), true);
-        GatedFiles.beforePublishing.set(() -> assertGivesWay(() -> other.commitJob(
-                job,
-                CollectionConverters.asScala(List.<FileCommitProtocol.TaskCommitMessage>of())
-                        .toSeq())));
-        hundredRows(() -> other.setupJob(job)).mode(mode).parquet("gated:" + out);
-        assertNull(GatedFiles.beforePublishing.get(), "The commits met");
-        assertEquals(100, spark.read().parquet(out.toString()).count());
+    void anOverwriteWaitsForAWriteThatIsPublishing(String mode) {
+        meet(GatedFiles.beforePublishing, () -> hundredRows(() -> {}).mode(mode).parquet("gated:" + out), () -> spark.range(7).write().mode("overwrite").parquet("gated:" + out));
+        assertEquals(7, spark.read().parquet(out.toString()).count());
     }
 
     @ParameterizedTest
@@ -157,7 +151,7 @@ class RepeatedWritesTest {
         GatedFiles.beforePublishing.set(() -> FileUtils.copyDirectory(out, crashed));
         hundredRows(() -> {}).mode("overwrite").parquet("gated:" + out);
         assertEquals(1, crashed.list().length);
-        hundredRows(() -> {}).mode(mode).parquet(crashed.toString());
+        hundredRows(() -> {}).mode(mode).option(PATIENCE, "1s").parquet(crashed.toString());
         assertEquals(100, spark.read().parquet(crashed.toString()).count());
     }
 
@@ -176,8 +170,7 @@ class RepeatedWritesTest {
     @Test
     void anAppendWhileAnOverwriteDeletesKeepsAllItsRows() {
         twoPartitions(0).mode("overwrite").parquet("gated:" + out);
-        GatedFiles.afterDeleting.set(() -> twoPartitions(20).mode("append").parquet(out.toString()));
-        twoPartitions(10).mode("overwrite").parquet("gated:" + out);
+        meet(GatedFiles.afterDeleting, () -> twoPartitions(10).mode("overwrite").parquet("gated:" + out), () -> twoPartitions(20).mode("append").parquet("gated:" + out));
         var ids = spark.read().parquet(out.toString()).select("id").sort("id");
         assertEquals(List.of(10L, 11L, 20L, 21L), ids.as(Encoders.LONG()).collectAsList());
     }
@@ -189,6 +182,44 @@ class RepeatedWritesTest {
         twoPartitions(0).mode("overwrite").parquet(out.toString());
         assertEquals(2, spark.read().parquet(out.toString()).count());
         assertEquals(100, spark.read().parquet(elsewhere.toString()).count());
+    }
+
+    @Test
+    void anOverwriteWritesThroughNoLink(@TempDir File elsewhere) throws IOException {
+        hundredRows(() -> {}).parquet(elsewhere.toString());
+        Files.createSymbolicLink(new File(out, "part=1").toPath(), elsewhere.toPath());
+        var failure = assertThrows(IOException.class, () -> twoPartitions(0).mode("overwrite").parquet(out.toString()));
+        assertTrue(failure.getMessage().contains("part=1 is a link"), failure::toString);
+        assertEquals(List.of("part=1"), List.of(out.list()));
+        assertEquals(100, spark.read().parquet(out.toString()).count());
+    }
+
+    @Test
+    void anOverwriteOfAPartitionsPathTakesTurnsWithOneOfItsTable() {
+        twoPartitions(0).parquet(out.toString());
+        Runnable table = () -> twoPartitions(10).mode("overwrite").parquet("gated:" + out);
+        Runnable partition = () -> spark.range(20, 21).write().mode("overwrite").parquet("gated:" + out + "/part=0");
+        var rows = (Supplier<List<Long>>) () -> spark.read().parquet(out.toString()).select("id").sort("id").as(Encoders.LONG()).collectAsList();
+        meet(GatedFiles.beforePublishing, table, partition);
+        assertEquals(List.of(11L, 20L), rows.get());
+        meet(GatedFiles.beforePublishing, partition, table);
+        assertEquals(List.of(10L, 11L), rows.get());
+    }
+
+    @Test
+    void manyAppendsAtOnceAllRemain() {
+        var writers = Executors.newFixedThreadPool(8);
+        try {
+            LongStream.range(0, 24)
+                    .mapToObj(n -> CompletableFuture.runAsync(() -> twoPartitions(2 * n).mode("append").parquet(out + "/new"), writers))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            writers.shutdown();
+        }
+        var ids = spark.read().parquet(out + "/new").select("id").sort("id").as(Encoders.LONG());
+        assertEquals(LongStream.range(0, 48).boxed().toList(), ids.collectAsList());
+        assertEquals(List.of("new"), List.of(out.list()));
     }
 
     @ParameterizedTest
@@ -209,7 +240,6 @@ class RepeatedWritesTest {
     }
 
     @Test
-    @KnownIssue(name = "two-overwrites-keep-both", failsWith = "Both results are there")
     void ofTwoOverwritesOfOnePartitionOnlyOneRemains() {
         Supplier<DataFrameWriter<Row>> write = () -> spark.range(100)
                 .withColumn("part", col("id").mod(1))
@@ -217,8 +247,7 @@ class RepeatedWritesTest {
                 .mode("overwrite")
                 .option("partitionOverwriteMode", "dynamic")
                 .partitionBy("part");
-        GatedFiles.beforePublishing.set(() -> write.get().parquet(out.toString()));
-        write.get().parquet("gated:" + out);
+        meet(GatedFiles.beforePublishing, () -> write.get().parquet("gated:" + out), () -> write.get().parquet("gated:" + out));
         assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
     }
 
@@ -260,16 +289,31 @@ class RepeatedWritesTest {
                 written.as(Encoders.STRING()).collectAsList());
     }
 
+    /** Holds the first write at a gate until the second has wanted to publish too. Both must succeed. */
+    private static void meet(AtomicReference<FailableRunnable<IOException>> gate, Runnable first, Runnable second) {
+        var hasMet = new CompletableFuture<Void>();
+        var later = new AtomicReference<CompletableFuture<Void>>();
+        gate.set(() -> {
+            GatedFiles.afterWithdrawing.set(() -> hasMet.complete(null));
+            later.set(CompletableFuture.runAsync(second));
+            CompletableFuture.anyOf(hasMet, later.get()).join();
+            assertFalse(later.get().isDone(), "The second write did not wait for its turn");
+        });
+        first.run();
+        later.get().join();
+    }
+
     private static void assertGivesWay(Executable write) {
         var failure = assertThrows(IOException.class, write);
         assertTrue(failure.getMessage().contains("has published nothing"), failure::toString);
     }
 
-    /** Local files, with steps that each run once: before a file is published, after the folder is listed, and after a deletion in a partition. */
+    /** Local files, with steps that each run once: before a file is published, after the folder is listed, after a deletion in a partition, and after a write has given up its turn. */
     static final class GatedFiles extends RawLocalFileSystem {
         static final AtomicReference<FailableRunnable<IOException>> beforePublishing = new AtomicReference<>();
         static final AtomicReference<FailableRunnable<IOException>> afterListing = new AtomicReference<>();
         static final AtomicReference<FailableRunnable<IOException>> afterDeleting = new AtomicReference<>();
+        static final AtomicReference<FailableRunnable<IOException>> afterWithdrawing = new AtomicReference<>();
 
         @Override
         public URI getUri() {
@@ -296,6 +340,8 @@ class RepeatedWritesTest {
             boolean deleted = super.delete(target, recursive);
             if (target.toString().contains("part=")) {
                 pass(afterDeleting);
+            } else if (deleted && target.getName().equals("_claim")) {
+                pass(afterWithdrawing);
             }
             return deleted;
         }

@@ -6,12 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.client.SessionFactory;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.apache.commons.io.FileUtils;
-import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
@@ -44,7 +44,6 @@ class UnfinishedOverwritesTest {
     }
 
     @Test
-    @KnownIssue(name = "crashed-write-leaves-part", failsWith = "Only a part is there")
     void aCrashWhileAWritePublishesLeavesAWholeResult(@TempDir File crashed) {
         spark.range(5).write().mode("overwrite").parquet(out.toString());
         spark.range(0, 100, 1, 2)
@@ -54,14 +53,16 @@ class UnfinishedOverwritesTest {
                 .option("fs.file.impl.disable.cache", true)
                 .option(COPY, crashed.toString())
                 .parquet(out.toString());
-        long rows = spark.read().parquet(crashed.toString()).count();
-        boolean isWhole = rows == 5 || rows == 100;
-        assertFalse(!isWhole && new File(crashed, "_SUCCESS").exists(), "A part has the mark of success");
-        assertTrue(isWhole, "Only a part is there: " + rows + " rows");
+        var failure = assertThrows(
+                Exception.class, () -> spark.read().parquet(crashed.toString()).count());
+        assertTrue(ExceptionUtils.getStackTrace(failure).contains("part-unfinished-write-"), failure::toString);
+        assertFalse(new File(crashed, "_SUCCESS").exists(), "A part has the mark of success");
+        spark.range(0).write().mode("append").option("hypercube.write.patience", "0s").parquet(crashed.toString());
+        assertEquals(5, spark.read().parquet(crashed.toString()).count());
+        assertEquals(100, spark.read().parquet(out.toString()).count());
     }
 
     @Test
-    @KnownIssue(name = "failed-overwrite-loses-file", failsWith = "The previous file is gone")
     void aFailedOverwriteOfASingleFileKeepsIt() throws IOException {
         var file = new File(out, "rows.csv");
         Files.writeString(file.toPath(), "1\n");
@@ -116,12 +117,12 @@ class UnfinishedOverwritesTest {
     }
 
     /** Copies a result's folder as a crash would leave it just after the first file has been moved there. */
-    static final class CopyingFileSystem extends LocalFileSystem {
+    static final class CopyingFileSystem extends RawLocalFileSystem {
         @Override
         public boolean rename(Path from, Path to) throws IOException {
             boolean isMoved = super.rename(from, to);
             var copy = new File(getConf().get(COPY));
-            if (to.getName().endsWith(".parquet") && FileUtils.isEmptyDirectory(copy)) {
+            if (to.getName().matches("part-0.*parquet") && FileUtils.isEmptyDirectory(copy)) {
                 FileUtils.copyDirectory(pathToFile(to.getParent()), copy);
             }
             return isMoved;

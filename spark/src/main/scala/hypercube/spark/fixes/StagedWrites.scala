@@ -1,155 +1,135 @@
 package hypercube.spark.fixes
 
 import java.io.{FileNotFoundException, IOException}
-import java.nio.file.{Files, Paths}
+import java.util.concurrent.TimeUnit.{MILLISECONDS, SECONDS}
 
+import scala.concurrent.duration.DurationLong
 import scala.util.Try
 
-import org.apache.hadoop.fs.{ChecksumFileSystem, FileStatus, FileSystem, Path}
+import hypercube.spark.fixes.OutputFiles.{checksumOf, child}
+import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
-import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMapReduceCommitProtocol}
-import org.apache.spark.sql.{SaveMode, SparkSession}
-import org.apache.spark.sql.execution.SQLExecution
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
- * Has a DataFrame's `write` publish exactly the files that its tasks have reported, from a folder of its own.
+ * Has a DataFrame's `write` publish exactly the files that its tasks have reported, and all of them or none.
  *
- * Hadoop's committer publishes whatever lies in `_temporary/0`, which all writes to one path share. There it finds the
- * files of a write that has crashed, and misses its own if another write has tidied up.
- *
- * A write that creates or replaces a whole folder fails rather than publish beside another. Each write announces its commit
- * before it looks for others, so of two at least one sees the other. No write waits, so a crashed one holds up none.
+ * Hadoop's committer publishes whatever lies in `_temporary/0`, which all writes to one path share, and Spark deletes what it
+ * overwrites before the first task. Here the tasks write to a hidden folder of their own job, and nothing else changes until
+ * [[WriteCommit]] runs.
  */
 final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolean)
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
 
-  private var replacesAll = false
-  @transient private var replacedPartitions = List.empty[Path]
-  private val wantsWholeFolder = !replacesPartitions && StagedWrites.createsOrOverwrites(path)
+  @transient private val statement = WriteStatement.running(path)
 
-  private def ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
+  /** What Spark would have deleted by now. */
+  @transient private var overwritten = Set.empty[Path]
 
-  /** A reader's wildcard matches even a hidden folder, and skips only what is hidden within it. */
-  @transient override protected lazy val stagingDir: Path = new Path(ownFolder, "_files")
+  /** It lies beside a path that is not a folder yet, where readers would take an empty one for the result. */
+  private var ownFolder: Path = FileCommitProtocol.getStagingDir(path, jobId)
 
-  /** It is given no file, and only makes the mark of success. */
+  @transient override protected lazy val stagingDir: Path = child(ownFolder, WriteLog.StagedFiles)
+
+  /** It is given no file. */
   override protected def setupCommitter(task: TaskAttemptContext): OutputCommitter =
     new FileOutputCommitter(ownFolder, task)
 
   override def newTaskTempFile(task: TaskAttemptContext, partition: Option[String], name: FileNameSpec): String =
     newTaskTempFileAbsPath(task, partition.fold(path)(new Path(path, _).toString), name)
 
-  /** An overwrite stops earlier writes at once, but keeps the previous result until its own files are complete. */
-  override def deleteWithJob(files: FileSystem, target: Path, recursive: Boolean): Boolean =
-    if (target == files.makeQualified(new Path(path)) && files.getFileStatus(target).isDirectory) {
-      replacesAll = true
-      delete(files, children(files).filter(isStaging))
-      true
-    } else if (isBelow(files.makeQualified(new Path(path)), target)) {
-      replacedPartitions ::= target
-      true
-    } else super.deleteWithJob(files, target, recursive)
+  override def deleteWithJob(disk: FileSystem, target: Path, recursive: Boolean): Boolean = {
+    overwritten += target
+    true
+  }
+
+  override def setupJob(job: JobContext): Unit = {
+    val (files, root) = (filesOf(job), qualified(job, new Path(path)))
+    if (replacedFolders(job)(root)) {
+      // This frees the room of writes that have crashed. Those that are still running would be overwritten anyway.
+      val earlier = WriteLog.within(files, root) ++ Try(WriteLog.beside(files, root)).getOrElse(Nil)
+      earlier.filterNot(_.isPublishing).foreach(_.discardStaged())
+    }
+    if (files.isFile(root) && (overwritten.isEmpty || replacesPartitions || files.isLink(root)))
+      throw new IOException(s"$root is a file or a link to one. Only a plain file can be replaced, by overwriting all of it.")
+    if (!files.isFolder(root)) WriteLog.besideRoot(root, jobId).foreach(ownFolder = _)
+    super.setupJob(job)
+  }
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
-    val files = ownFolder.getFileSystem(job.getConfiguration)
-    failIfStopped(files)
-    lazy val present = files.listStatus(stagingDir).map(_.getPath.getName).toSet
-    val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1.keys)
-    for (lost <- reported.find(file => !present(new Path(file).getName)))
-      throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
-    val announcement = new Path(ownFolder, StagedWrites.Committing)
-    if (!files.mkdirs(announcement)) throw new IOException(s"$announcement cannot be created.")
-    if (replacesAll || wantsWholeFolder) makeWay(withoutChecksums(files))
-    delete(files, replacedPartitions)
-    super.commitJob(job, tasks)
-    val mark = new Path(ownFolder, SUCCEEDED_FILE_NAME)
-    // The rows are published, so nothing may fail the write now. Another write's mark serves as well.
-    if (!replacesPartitions) Try(files.rename(mark, new Path(path, mark.getName)))
-    tidy(job)
+    val (files, root, settings) = (filesOf(job), qualified(job, new Path(path)), job.getConfiguration)
+    val staged = stagedFiles(job, tasks)
+    val folders = staged.keySet.map(_.getParent)
+    val replaced = replacedFolders(job) ++ (if (replacesPartitions || statement.exists(_.overwrites)) folders else Nil)
+    val patience = settings.getTimeDuration(StagedWrites.Patience, 30, SECONDS, MILLISECONDS).millis
+    if (replaced(root) && files.isFile(root)) wrapInFolder(files, root)
+    new WriteCommit(files, root, jobId, staged, replaced, patience).run(
+      mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
+      marksSuccess =
+        !replacesPartitions && settings.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true),
+      beforeCommit = () => statement.foreach(_.registerPartitions(root, folders))
+    )
+    tidy(new WriteLog(files, root, jobId).discardStaged())
   }
 
-  override def abortJob(job: JobContext): Unit = tidy(job)
-
-  /** Tasks that run again make the staged files anew, but only the job's start makes this folder. */
-  private def failIfStopped(files: FileSystem): Unit =
-    if (!files.exists(new Path(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)))
-      throw new FileNotFoundException(s"$ownFolder has been deleted, perhaps by another write to $path.")
-
-  /** Leaves the folder without a result, or else fails before it has deleted anything. */
-  private def makeWay(files: FileSystem): Unit = {
-    val published = contents(files)
-    val others = children(files).filter(child => isStaging(child) && child.getName != ownFolder.getName)
-    // The second listing shows a write that has finished, and withdrawn its announcement, since the first. What has merely
-    // gone was deleted by an overwrite that this one has stopped.
-    val meetsAnother = others.exists(other => files.exists(new Path(other, StagedWrites.Committing))) ||
-      !contents(files).map(_.getPath).forall(published.map(_.getPath).toSet)
-    if (meetsAnother || !replacesAll && published.nonEmpty)
-      throw new IOException(
-        s"Another job has written to $path at the same time, so this one has published nothing. Run it again.")
-    failIfStopped(files)
-    // A later write may be publishing into the same partitions, so only what was listed goes, and a folder only if empty.
-    val (folders, plain) = published.partition(_.isDirectory)
-    delete(files, plain.map(_.getPath))
-    folders.foreach(folder => Try(files.delete(folder.getPath, false)))
+  override def abortJob(job: JobContext): Unit = tidy {
+    val (files, root) = (filesOf(job), qualified(job, new Path(path)))
+    new WriteLog(files, root, jobId).discardStaged()
+    if (WriteLog.besideRoot(root, jobId).contains(ownFolder)) files.deleteIfEmpty(root)
   }
 
-  /** Hadoop's local file system hides its `.crc` files, and cannot delete a single file whose name has a colon. */
-  private def withoutChecksums(files: FileSystem): FileSystem = files match {
-    case checked: ChecksumFileSystem => checked.getRawFileSystem
-    case _ => files
-  }
+  /** Spark asks to delete only what exists at the start, but another write may make a static partition after that. */
+  private def replacedFolders(job: JobContext): Set[Path] =
+    (overwritten ++ statement.filterNot(_ => replacesPartitions).flatMap(_.overwrittenFolder)).map(qualified(job, _))
 
-  /** All that is not staged, with each folder after what it holds. A link counts as a file, and is not followed. */
-  private def contents(files: FileSystem, folder: Path = new Path(path)): Seq[FileStatus] =
-    unlessGone(files.listStatus(folder).toSeq).filterNot(entry => isStaging(entry.getPath)).flatMap { listed =>
-      unlessGone {
-        if (!listed.isDirectory) Seq(listed)
-        else if (isLink(listed.getPath))
-          Seq(new FileStatus(0, false, 0, 0, 0, listed.getPath))
-        else contents(files, listed.getPath) :+ listed
-      }
+  /** The staged file for each file of the result, local checksums among them. */
+  private def stagedFiles(job: JobContext, tasks: Seq[TaskCommitMessage]): Map[Path, Path] = {
+    val files = filesOf(job)
+    val present = files.list(stagingDir).map(_.getPath.getName).toSet
+    val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1).map {
+      case (source, target) => qualified(job, new Path(target)) -> new Path(source)
     }
+    // Tasks that run again make the staged files anew, but only the job's start makes this folder.
+    val started = child(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)
+    for (lost <- Some(started).filterNot(files.exists) ++ reported.map(_._2).find(file => !present(file.getName)))
+      throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
+    val checksums = reported.map { case (target, source) => checksumOf(target) -> checksumOf(source) }
+    (reported ++ checksums.filter(pair => present(pair._2.getName))).toMap
+  }
 
-  /** Only a local disk has links, and Hadoop does not report them for a path with a scheme. */
-  private def isLink(entry: Path): Boolean =
-    entry.toUri.getScheme == "file" && Files.isSymbolicLink(Paths.get(entry.toUri.getPath))
+  /** Turns a file into a folder that reads the same. Between the two moves the path is missing, which fails its readers. */
+  private def wrapInFolder(files: OutputFiles, file: Path): Unit = {
+    val wrapper = child(file.getParent, s".replaced-$jobId")
+    val wrapped = child(wrapper, file.getName)
+    files.createFolder(wrapper)
+    try {
+      files.move(file, wrapped)
+      // Another overwrite may have been quicker, and then this is its result.
+      files.move(if (files.isFolder(wrapped)) wrapped else wrapper, file)
+    } finally {
+      if (files.exists(wrapped)) files.move(wrapped, file)
+      files.deleteIfEmpty(wrapper)
+    }
+    files.delete(checksumOf(file))
+  }
 
-  private def unlessGone(entries: => Seq[FileStatus]): Seq[FileStatus] =
-    try entries
-    catch { case _: FileNotFoundException => Nil }
+  private def filesOf(job: JobContext): OutputFiles = new OutputFiles(new Path(path).getFileSystem(job.getConfiguration))
 
-  private def children(files: FileSystem): Seq[Path] = files.listStatus(new Path(path)).map(_.getPath).toSeq
+  /** One spelling for each place, since a catalog may give a partition's with or without a port. */
+  private def qualified(job: JobContext, place: Path): Path = {
+    val disk = new Path(path).getFileSystem(job.getConfiguration)
+    val spelling = disk.makeQualified(new Path(path)).toUri
+    new Path(spelling.getScheme, spelling.getAuthority, disk.makeQualified(place).toUri.getPath)
+  }
 
-  private def isBelow(folder: Path, target: Path): Boolean =
-    Option(target.getParent).exists(parent => parent == folder || isBelow(folder, parent))
-
-  private def isStaging(child: Path): Boolean =
-    child.getName.startsWith(FileCommitProtocol.getStagingDir(path, "").getName)
-
-  /** The mark of success goes first, so that it never stands beside part of a result. */
-  private def delete(files: FileSystem, chosen: Seq[Path]): Unit =
-    for (child <- chosen.sortBy(_.getName != SUCCEEDED_FILE_NAME))
-      if (!files.delete(child, true) && files.exists(child)) throw new IOException(s"$child cannot be deleted.")
-
-  private def tidy(job: JobContext): Unit =
-    Try(ownFolder.getFileSystem(job.getConfiguration).delete(ownFolder, true)).failed
-      .foreach(logWarning(s"$ownFolder could not be deleted", _))
+  private def tidy(deletion: => Unit): Unit =
+    Try(deletion).failed.foreach(logWarning(s"$ownFolder could not be deleted", _))
 }
 
 private object StagedWrites {
-  private val Committing = "_committing"
 
-  /** Spark tells a commit protocol neither the mode of its write nor its partitions, but this thread's statement has both. */
-  private def createsOrOverwrites(path: String): Boolean = SparkSession.getActiveSession
-    .flatMap(session => Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)))
-    .flatMap(id => Option(SQLExecution.getQueryExecution(id.toLong)))
-    .exists(_.logical match {
-      case write: InsertIntoHadoopFsRelationCommand =>
-        write.outputPath.toString == path && write.mode != SaveMode.Append && write.staticPartitions.isEmpty
-      case _ => false
-    })
+  /** A setting of Hadoop's, or an option of the write. */
+  private val Patience = "hypercube.write.patience"
 }

@@ -1,0 +1,354 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.spark.fixes.StagedWrites;
+import java.io.File;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.FailableRunnable;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each form of a write to files crashes, fails or stalls before each of its steps in turn. The readers are Spark's own. */
+@Tag("slow")
+class InterruptedWritesTest {
+    private static final List<Long> OLD = List.of(1L, 2L, 3L);
+    private static final String BAD_ROWS = "SELECT if(id < 4, id, raise_error('bad')) AS id FROM range(0, 5, 1, 1)";
+
+    private static SparkSession spark;
+    private static MiniDFSCluster hdfs;
+    private static File home;
+    private static int tables;
+
+    /** Each id of a table begins in the partition of that day. Day 2 lies outside the table's folder. */
+    private enum Form {
+        WHOLE_FOLDER(false, "INSERT OVERWRITE t FROM range(11, 13, 1, 2) SELECT id, 1", 11, 12),
+        APPEND(false, "INSERT INTO t FROM range(11, 13, 1, 2) SELECT id, 1", 1, 2, 3, 11, 12),
+        ALL_PARTITIONS(true, "INSERT OVERWRITE t VALUES (11, 1), (14, 4)", 11, 14),
+        APPEND_TO_PARTITIONS(true, "INSERT INTO t VALUES (12, 2), (14, 4)", 1, 2, 3, 12, 14),
+        STATIC_PARTITION(true, "INSERT OVERWRITE t PARTITION (day = 2) FROM range(11, 13, 1, 2)", 1, 3, 11, 12),
+        DYNAMIC_PARTITIONS(true, "INSERT OVERWRITE t VALUES (11, 1), (12, 2)", 3, 11, 12);
+
+        final boolean isPartitioned;
+        final String sql;
+        final List<Long> result;
+
+        Form(boolean isPartitioned, String sql, long... result) {
+            this.isPartitioned = isPartitioned;
+            this.sql = sql;
+            this.result = Arrays.stream(result).boxed().toList();
+        }
+    }
+
+    @BeforeAll
+    static void start(@TempDir File folder) throws IOException {
+        home = folder;
+        hdfs = new MiniDFSCluster.Builder(new HdfsConfiguration(), new File(folder, "hdfs")).build();
+        FileSystem.closeAll();
+        spark = SparkSession.builder()
+                .master("local[1]")
+                .config("spark.ui.enabled", false)
+                .config("spark.sql.codegen.wholeStage", false)
+                .config("spark.sql.warehouse.dir", folder + "/warehouse")
+                .config("spark.sql.extensions", SparkFixesExtension.class.getName())
+                .config("spark.sql.sources.commitProtocolClass", StagedWrites.class.getName())
+                .config("spark.hadoop.hypercube.write.patience", "0s")
+                .config("spark.hadoop.fs.local.impl", SteppedFiles.Local.class.getName())
+                .config("spark.hadoop.fs.copying.impl", SteppedFiles.Copying.class.getName())
+                .config("spark.hadoop.fs.hdfs.impl", SteppedFiles.Hdfs.class.getName())
+                .getOrCreate();
+        spark.sparkContext().setLogLevel("OFF");
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+        hdfs.close();
+    }
+
+    static Stream<Arguments> writes() {
+        return Stream.concat(
+                Stream.of(Form.values()).map(form -> Arguments.of("local", form)),
+                Stream.of(Arguments.of("copying", Form.WHOLE_FOLDER), Arguments.of("hdfs", Form.DYNAMIC_PARTITIONS)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void afterACrashAReaderGetsAWholeResultOrNoneAndTheNextWriteRepairsIt(String disk, Form form) throws IOException {
+        int refusals = 0;
+        for (int step = 1; ; step++) {
+            Path folder = createTable(disk, form);
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk).of(() -> spark.sql(form.sql));
+            var allowed = run.isConfirmed ? List.of(form.result) : List.of(OLD, form.result);
+            var found = read(() -> spark.table("t"));
+            found.ifPresent(ids -> assertTrue(allowed.contains(ids), run + " left " + ids));
+            if (found.isEmpty()) {
+                refusals++;
+                assertFalse(run.isConfirmed, run::toString);
+                assertFalse(exists(new Path(folder, "_SUCCESS")), run::toString);
+            }
+            spark.sql("INSERT INTO t SELECT 0, 0 WHERE false");
+            var repaired = ids();
+            assertTrue(allowed.contains(repaired), run + " was repaired to " + repaired);
+            if (!run.hasStruck()) {
+                break;
+            }
+        }
+        assertTrue(refusals > 0, "No crash met a half-written folder");
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void aWriteThatFailsChangesNothing(String disk, Form form) throws IOException {
+        Path folder = createTable(disk, form);
+        for (int step = 1; ; step++) {
+            var run = new Interruption(step, false, InterruptedWritesTest::breakDisk).of(() -> spark.sql(form.sql));
+            assertEquals(run.isConfirmed ? form.result : OLD, ids(), run::toString);
+            assertTrue(exists(new Path(folder, "_SUCCESS")), run::toString);
+            if (!run.hasStruck()) {
+                break;
+            } else if (run.isConfirmed) {
+                folder = createTable(disk, form);
+            }
+        }
+    }
+
+    /** The other write replaces the same rows, or appends beside an append. */
+    @ParameterizedTest
+    @MethodSource("writes")
+    void aWriteThatStallsWhileAnotherRunsSpoilsNeither(String disk, Form form) throws IOException {
+        String other = form.sql.replace("(1", "(2").replace("13, 1, 2", "23, 1, 2");
+        var others = form.result.stream().map(id -> id > 10 ? id + 10 : id).toList();
+        var both = Stream.concat(form.result.stream(), others.stream()).distinct().sorted().toList();
+        for (int step = 1; ; step++) {
+            createTable(disk, form);
+            var run = new Interruption(step, false, () -> spark.sql(other)).of(() -> spark.sql(form.sql));
+            if (!run.hasStruck()) {
+                break;
+            }
+            var ifConfirmed = form.sql.contains("OVERWRITE") ? List.of(form.result, others) : List.of(both);
+            var ids = ids();
+            assertTrue((run.isConfirmed ? ifConfirmed : List.of(others)).contains(ids), run + " left " + ids);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "orc", "csv", "json", "text"})
+    void aNewFolderIsWholeOrFailsItsReadersWhateverTheirWildcard(String format) throws IOException {
+        var rows = spark.range(0, 2, 1, 2).selectExpr("string(id) AS value");
+        String extension = format.equals("text") ? "txt" : format;
+        for (int step = 1; ; step++) {
+            Path folder = freshPath("local");
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
+                    .of(() -> rows.write().format(format).save(folder.toString()));
+            boolean hasFiles = diskOf(folder).globStatus(new Path(folder, "part-*")).length > 0;
+            for (String wildcard : hasFiles ? List.of("", "/part-*", "/*." + extension) : List.<String>of()) {
+                read(() -> spark.read().schema(rows.schema()).format(format).load(folder + wildcard))
+                        .ifPresent(ids -> assertEquals(List.of(0L, 1L), ids, run + " and " + wildcard));
+            }
+            if (!run.hasStruck()) {
+                assertEquals(2, spark.read().format(format).load(folder.toString()).count());
+                break;
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"local", "copying", "hdfs"})
+    void aCrashLeavesASingleFileOrWhatReplacesIt(String disk) throws IOException {
+        for (int step = 1; ; step++) {
+            var file = new Path(freshPath(disk), "rows.csv");
+            try (var out = diskOf(file).create(file)) {
+                out.writeBytes("1\n2\n3\n");
+            }
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
+                    .of(() -> spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString()));
+            var found = read(() -> spark.read().csv(file.toString()));
+            if (found.isEmpty() && !exists(file)) {
+                found = read(() -> spark.read().csv(file.getParent() + "/.replaced-*/rows.csv"));
+            } else if (found.isEmpty()) {
+                spark.range(0).write().mode("append").csv(file.toString());
+                found = read(() -> spark.read().csv(file.toString()));
+            }
+            var allowed = run.isConfirmed ? List.of(List.of(11L, 12L)) : List.of(OLD, List.of(11L, 12L));
+            assertTrue(allowed.contains(found.orElse(List.of())), run + " left " + found);
+            if (!run.hasStruck()) {
+                assertTrue(run.isConfirmed);
+                assertEquals(1, diskOf(file).listStatus(file.getParent()).length);
+                break;
+            }
+        }
+    }
+
+    @Test
+    void aFailedWriteLeavesNoFolderThatWouldPassForItsResult() throws IOException {
+        Path folder = new Path(freshPath("local"), "result");
+        assertThrows(Exception.class, () -> spark.sql(BAD_ROWS).write().csv(folder.toString()));
+        assertEquals(0, diskOf(folder).listStatus(folder.getParent()).length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void saveAsTableKeepsTheTableUntilTheNewOneIsWhole(boolean hasPath) {
+        spark.sql("DROP TABLE IF EXISTS t");
+        String path = hasPath ? freshPath("local").toString() : null;
+        overwriteOf(spark.range(1, 4).toDF(), path).saveAsTable("t");
+        assertEquals(3, spark.table("t").cache().count());
+        var failure = assertThrows(
+                Exception.class, () -> overwriteOf(spark.sql(BAD_ROWS), path).saveAsTable("t"));
+        assertTrue(failure.getMessage().contains("USER_RAISED_EXCEPTION"), failure::toString);
+        assertEquals(OLD, ids());
+
+        spark.table("t").cache().count();
+        overwriteOf(spark.range(5, 7).toDF(), path).saveAsTable("t");
+        assertEquals(2, spark.table("t").count());
+        overwriteOf(spark.sql("SELECT id, id AS day FROM range(11, 13)"), path)
+                .format("json")
+                .partitionBy("day")
+                .saveAsTable("t");
+        assertEquals(List.of(11L, 12L), ids());
+        assertEquals(1, spark.catalog().listTables().count());
+    }
+
+    @Test
+    void saveAsTableRefusesAPathThatWouldGoWithTheOldTable() {
+        spark.sql("DROP TABLE IF EXISTS t");
+        spark.range(1, 4).write().saveAsTable("t");
+        var write = overwriteOf(spark.range(5).toDF(), home + "/warehouse/t");
+        var failure = assertThrows(Exception.class, () -> write.saveAsTable("t"));
+        assertTrue(failure.getMessage().contains("overlaps the folder"), failure::toString);
+        assertEquals(OLD, ids());
+    }
+
+    private static DataFrameWriter<Row> overwriteOf(Dataset<Row> rows, String path) {
+        var write = rows.write().mode("overwrite");
+        return path == null ? write : write.option("path", path);
+    }
+
+    private static Path createTable(String disk, Form form) throws IOException {
+        Path folder = freshPath(disk);
+        var outside = folder.suffix("-outside");
+        for (long id : OLD) {
+            var partition = !form.isPartitioned ? folder : id == 2 ? outside : new Path(folder, "day=" + id);
+            try (var out = diskOf(folder).create(new Path(partition, id + ".csv"))) {
+                out.writeBytes(id + (form.isPartitioned ? "\n" : ",0\n"));
+            }
+        }
+        diskOf(folder).create(new Path(folder, "_SUCCESS")).close();
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", form == Form.DYNAMIC_PARTITIONS ? "dynamic" : "static");
+        spark.sql("DROP TABLE IF EXISTS t");
+        spark.sql("CREATE TABLE t (id BIGINT, day INT) USING csv %s LOCATION '%s'"
+                .formatted(form.isPartitioned ? "PARTITIONED BY (day)" : "", folder));
+        if (form.isPartitioned) {
+            spark.sql("ALTER TABLE t ADD PARTITION (day = 1) PARTITION (day = 2) LOCATION '%s' PARTITION (day = 3)"
+                    .formatted(outside));
+        }
+        return folder;
+    }
+
+    private static Path freshPath(String disk) {
+        return new Path((disk.equals("hdfs") ? hdfs.getURI() : disk + ":" + home) + "/table-" + ++tables);
+    }
+
+    private static FileSystem diskOf(Path path) throws IOException {
+        return path.getFileSystem(spark.sparkContext().hadoopConfiguration());
+    }
+
+    private static boolean exists(Path path) throws IOException {
+        return diskOf(path).exists(path);
+    }
+
+    private static void breakDisk() throws IOException {
+        throw new IOException("The disk is broken");
+    }
+
+    private static List<Long> ids() {
+        return read(() -> spark.table("t")).orElseThrow(() -> new AssertionError("The table fails its readers"));
+    }
+
+    /** Empty if the reader meets a marker, or no path. */
+    private static Optional<List<Long>> read(Supplier<Dataset<Row>> rows) {
+        try {
+            if (spark.catalog().tableExists("t")) {
+                spark.catalog().refreshTable("t");
+            }
+            return Optional.of(rows.get().collectAsList().stream()
+                    .map(row -> Long.valueOf(row.get(0).toString()))
+                    .sorted()
+                    .toList());
+        } catch (Exception failure) {
+            String words = ExceptionUtils.getStackTrace(failure);
+            assertTrue(words.contains("part-unfinished-write-") || words.contains("PATH_NOT_FOUND"), words);
+            return Optional.empty();
+        }
+    }
+
+    /** Something that happens before one step of a write, and for a crash also before all later ones. */
+    private static final class Interruption {
+        private final int step;
+        private final boolean lasts;
+        private final FailableRunnable<IOException> event;
+        private final AtomicInteger steps = new AtomicInteger();
+        private Exception failure;
+        boolean isConfirmed;
+
+        Interruption(int step, boolean lasts, FailableRunnable<IOException> event) {
+            this.step = step;
+            this.lasts = lasts;
+            this.event = event;
+        }
+
+        Interruption of(Runnable write) {
+            SteppedFiles.BEFORE_STEP.set(() -> {
+                if (steps.incrementAndGet() == step || lasts && steps.get() > step) {
+                    event.run();
+                }
+            });
+            try {
+                write.run();
+                isConfirmed = true;
+            } catch (Exception failed) {
+                failure = failed;
+            } finally {
+                SteppedFiles.BEFORE_STEP.remove();
+            }
+            assertTrue(isConfirmed || hasStruck(), this::toString);
+            return this;
+        }
+
+        boolean hasStruck() {
+            return steps.get() >= step;
+        }
+
+        @Override
+        public String toString() {
+            return "The write that met it at step %d and %s".formatted(step, isConfirmed ? "succeeded" : "threw " + failure);
+        }
+    }
+}
