@@ -30,6 +30,7 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.sql.Dataset;
@@ -342,7 +343,6 @@ class ActionsTest {
     }
 
     @Test
-    @KnownIssue(name = "cached-rdd-split-overlaps", failsWith = "The splits repeat rows")
     void theSplitOfACachedRddOutlastsTheLossOfItsBlocks() {
         var joined = spark.sql("SELECT hash(a.id), b.id FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
         var cached = joined.javaRDD().map(row -> row.getLong(1)).cache();
@@ -353,6 +353,51 @@ class ActionsTest {
         var second = parts[1].collect();
         cached.unpersist(true);
         assertTrue(Collections.disjoint(first, second), "The splits repeat rows");
+    }
+
+    @Test
+    void soDoesThatOfACachedDataFrame() {
+        splitAcrossARefill("SELECT id FROM mixed");
+    }
+
+    @Test
+    void aSortedCacheKeepsItsOrderAndFailsASplitIfItsTiesComeOtherwise() {
+        splitAcrossARefill("SELECT id FROM mixed ORDER BY hash(id)");
+        var failure = assertThrows(Exception.class, () -> splitAcrossARefill("SELECT id FROM mixed SORT BY id % 2"));
+        assertTrue(failure.getMessage().contains("[WORKERS_LOST] The rows of a randomSplit"), failure::toString);
+    }
+
+    private void splitAcrossARefill(String sql) {
+        defineMixedJoin();
+        var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        var others = List.copyOf(context.getPersistentRDDs().keySet());
+        var cached = spark.sql(sql).cache();
+        try {
+            assertEquals(1000, cached.count());
+            var parts = cached.javaRDD().map(row -> row.getLong(0)).randomSplit(new double[] {1, 1}, 7);
+            var ids = new ArrayList<>(parts[0].collect());
+            var lost = new ArrayList<>(context.getPersistentRDDs().keySet());
+            lost.removeAll(others);
+            assertEquals(1, lost.size());
+            SparkEnv.get().blockManager().master().removeRdd(lost.get(0), true);
+            ids.addAll(parts[1].collect());
+            Collections.sort(ids);
+            assertTrue(EXPECTED.subList(0, 1000).equals(ids), "The splits lose or repeat rows");
+        } finally {
+            cached.unpersist(true);
+        }
+    }
+
+    @Test
+    void theSplitOfACheckpointedRddHasEachRowOnce() {
+        spark.sparkContext().setCheckpointDir(folder.resolve("checkpoints").toString());
+        var joined = spark.sql("SELECT hash(a.id), b.id FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
+        var saved = joined.javaRDD().map(row -> row.getLong(1));
+        saved.checkpoint();
+        var parts = saved.randomSplit(new double[] {1, 1}, 7);
+        var first = parts[0].collect();
+        assertTrue(saved.isCheckpointed());
+        assertTrue(Collections.disjoint(first, parts[1].collect()), "The splits repeat rows");
     }
 
     @Test

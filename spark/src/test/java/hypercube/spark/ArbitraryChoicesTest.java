@@ -327,6 +327,16 @@ class ArbitraryChoicesTest {
     }
 
     @Test
+    void norDoesAnotherActionMakeThatChoiceForIt() throws Exception {
+        var rows = saltedRdd();
+        var iterator = rows.toLocalIterator();
+        var ids = new ArrayList<>(List.of(iterator.next()));
+        assertEquals(3, loseFirstPartitions(rows.rdd()));
+        assertRefusesOtherRows(rows::count);
+        assertRefusesOtherRows(() -> iterator.forEachRemaining(ids::add));
+    }
+
+    @Test
     void butItGoesOnIfTheSameRowsComeAgain() throws Exception {
         UDF1<Long, Long> same = id -> id;
         spark.udf().register("same", udf(same, DataTypes.LongType).asNondeterministic());

@@ -8,17 +8,19 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection, XXH64}
 
 /**
- * The rows that a shuffle has gathered for a LIMIT, which chooses anew if that shuffle is lost. A part of a `randomSplit`
- * fails at the end of these rows unless they are, in any order, those that the first part read.
+ * Rows that may come out otherwise after a loss: those that a shuffle has gathered for a LIMIT, or the ties of a sorted cache.
+ * A part of a `randomSplit` fails at the end of these rows unless they are those that the first part read.
  *
- * @param splitProperty the local property that the tasks of such a part have
+ * @param isSplit whether a task computes such a part
+ * @param inOrder whether their order counts too
  */
 private[spark] final class SameChoiceRdd(
-    gathered: RDD[InternalRow],
+    chosen: RDD[InternalRow],
     columns: Seq[Attribute],
-    splitProperty: String,
+    isSplit: TaskContext => Boolean,
+    inOrder: Boolean,
     runtime: DriverRuntime)
-    extends RDD[InternalRow](gathered) {
+    extends RDD[InternalRow](chosen) {
   private val account = runtime.scheduler.newShuffleId()
 
   /** It is held here because the driver refers to it only weakly. */
@@ -29,7 +31,7 @@ private[spark] final class SameChoiceRdd(
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
     val rows = firstParent[InternalRow].iterator(partition, task)
-    if (task.getLocalProperty(splitProperty) == null) rows else compared(rows, partition.index)
+    if (isSplit(task)) compared(rows, partition.index) else rows
   }
 
   private def compared(rows: Iterator[InternalRow], partition: Int): Iterator[InternalRow] = {
@@ -37,13 +39,13 @@ private[spark] final class SameChoiceRdd(
     var count, digest = 0L
     rows.map(asBytes(_)).tapEach { row =>
       count += 1
-      digest += XXH64.hashUnsafeBytes(row.getBaseObject, row.getBaseOffset, row.getSizeInBytes, 0)
+      digest += XXH64.hashUnsafeBytes(row.getBaseObject, row.getBaseOffset, row.getSizeInBytes, if (inOrder) count else 0)
     } ++ {
       if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition, count, digest))) {
         throw new CodedException(
           ErrorCode.WORKERS_LOST,
           "The rows of a randomSplit were lost and came out otherwise, so its parts would overlap. " +
-            "Make the query anew and read all parts again, or give its LIMIT an order."
+            "Make the query anew and read all parts again, or give it an order without ties."
         )
       }
       Iterator.empty

@@ -22,35 +22,45 @@ import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd}
 /**
  * An RDD's `randomSplit` draws by a row's position, anew for each part, and a block gives a partition's rows in another
  * order each time. No plan shows that its RDD will be split, so the job tells its tasks, which then sort the block's rows.
+ * So does a job that fills a cache of the RDD, since a later split may meet some of its partitions and compute others again.
  */
 private[spark] object RowsOfRandomSplit {
-  private val IsSplit: String = "spark.hypercube.job.isRandomSplit"
+  private val SplitRdds: String = "spark.hypercube.job.splitRdds"
 
   private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
 
-  def tellTasksOf(job: SparkJob): Unit = if (job.splitsAtRandom) {
-    job.properties.setProperty(IsSplit, "true")
-    job.rdds.collect { case stored: StoredMapInputRdd => stored }.foreach(_.noteRandomSplit())
+  def tellTasksOf(job: SparkJob): Unit = {
+    val splits = job.splitsAtRandom
+    val split = if (splits) job.rdds else Lineage.of(job.keptQueries: _*)
+    if (split.nonEmpty) job.properties.setProperty(SplitRdds, split.map(_.id).mkString(","))
+    if (splits || job.takesAPart)
+      job.rdds.collect { case stored: StoredMapInputRdd => stored }.foreach(_.notePartialReading(job))
   }
+
+  private def isSplit(rddId: Int)(task: TaskContext): Boolean =
+    Option(task.getLocalProperty(SplitRdds)).exists(_.split(',').contains(rddId.toString))
 
   /** A checkpoint forgets where its rows came from once a job has filled it. */
   def noteCheckpointsOf(job: SparkJob): Unit =
     for (rows <- job.checkpoints if comeFromOurOperators(rows)) synchronized(checkpointsOfOurs(rows) = ())
 
+  def comeFromOurCheckpoint(rows: RDD[_]): Boolean =
+    Lineage.of(rows).exists(step => synchronized(checkpointsOfOurs.contains(step)))
+
   def comeFromOurOperators(rows: RDD[_]): Boolean =
-    Lineage
-      .of(rows)
-      .exists(step => step.isInstanceOf[UnorderedRdd[_]] || synchronized(checkpointsOfOurs.contains(step)))
+    Lineage.of(rows).exists(_.isInstanceOf[UnorderedRdd[_]]) || comeFromOurCheckpoint(rows)
 
   /** @param order goes before the columns, which only break its ties */
-  def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] =
-    rows.mapPartitions { part =>
-      if (columns.isEmpty || TaskContext.get().getLocalProperty(IsSplit) == null) part else sorted(part, columns, order)
-    }
+  def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] = {
+    val id = rows.id
+    rows.mapPartitions(part => if (columns.nonEmpty && isSplit(id)(TaskContext.get())) sorted(part, columns, order) else part)
+  }
 
   /** Fails a job that splits other rows than the first such job did. */
-  def sameIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute]): RDD[InternalRow] =
-    new SameChoiceRdd(rows, columns, IsSplit, DriverRuntime.of(rows.context))
+  def sameIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], inOrder: Boolean): RDD[InternalRow] = {
+    val id = rows.id
+    new SameChoiceRdd(rows, columns, isSplit(id), inOrder, DriverRuntime.of(rows.context))
+  }
 
   /** Keys by which only the same values tie, whatever their types. */
   def keysOf(columns: Seq[Attribute]): Seq[Expression] = comparable(columns) :+ RowBytes(columns)

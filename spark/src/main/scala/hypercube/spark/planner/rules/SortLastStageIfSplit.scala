@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, Attribut
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, ShuffleQueryStageExec, TableCacheQueryStageExec}
 import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec, ObjectHashAggregateExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange._
@@ -53,7 +53,16 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
     case _ if shuffleOf(rows).exists(_.outputPartitioning == SinglePartition) =>
       SortIfSplitExec(Nil, rows, isGathered = true)
     case _ if isShuffled(rows) || !lastStage(rows).exists(mustComeAfterTheSort) => SortIfSplitExec(Nil, rows)
+    case _ if isKept(rows) => SortIfSplitExec(Nil, rows, keepsOrder = true)
     case _ => rows.mapChildren(inOneOrder)
+  }
+
+  /** A cache is filled again after a loss, and a checkpoint is written by another job than the one that first reads it. */
+  private def isKept(rows: SparkPlan): Boolean = rows match {
+    case stage: TableCacheQueryStageExec => isKept(stage.plan)
+    case cache: InMemoryTableScanExec => readsOurRows(cache)
+    case scan: RDDScanExec => RowsOfRandomSplit.comeFromOurCheckpoint(scan.rdd)
+    case _ => false
   }
 
   /** For an operator that ignores the order of its input. Below a LIMIT, that order decides which rows it gets. */
@@ -64,7 +73,7 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
   private def mayChangeOrder(rows: SparkPlan): Boolean = lastStage(rows).exists {
     case _: SurvivorScanExec | _: SortExec | _: TakeOrderedAndProjectExec => true
     case read if isShuffled(read) => !shuffleOf(read).exists(keepsAnOrder)
-    case other => isHashed(other)
+    case other => isHashed(other) || isKept(other)
   }
 
   private def keepsAnOrder(shuffle: ShuffleExchangeLike): Boolean =
@@ -73,6 +82,7 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
   /** A grouping is among them since only its own output tells the keys from the sums, whose last digits may change. */
   private def mustComeAfterTheSort(operator: SparkPlan): Boolean = operator match {
     case _: LimitExec | _: CollectTailExec | _: UnionExec => true
+    case scan: RDDScanExec if isKept(scan) => true
     case _ =>
       operator.outputOrdering.nonEmpty || mayHaveBeenSorted(operator) || goesByPosition(operator) || isHashed(
         operator) ||
@@ -111,8 +121,9 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
  * Gives its child's rows as they are, except to a job that splits them. That gets them by `order`, and then by all columns.
  *
  * @param isGathered whether the child is a shuffle into one partition, which may hold the only copy of a LIMIT's choice
+ * @param keepsOrder whether the child's order may have been asked for, by keys that are gone. It is then checked, not changed.
  */
-final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGathered: Boolean = false)
+final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGathered: Boolean = false, keepsOrder: Boolean = false)
     extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
@@ -121,8 +132,9 @@ final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGath
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering
 
   override protected def doExecute(): RDD[InternalRow] = {
-    val rows = if (isGathered) RowsOfRandomSplit.sameIfSplit(child.execute(), output) else child.execute()
-    RowsOfRandomSplit.sortedIfSplit(rows, output, order)
+    val rows =
+      if (isGathered || keepsOrder) RowsOfRandomSplit.sameIfSplit(child.execute(), output, keepsOrder) else child.execute()
+    if (keepsOrder) rows else RowsOfRandomSplit.sortedIfSplit(rows, output, order)
   }
 
   /** Spark must still find a broadcast above this when it wants the same one again. */

@@ -2,7 +2,7 @@ package org.apache.spark.scheduler.hypercube
 
 import org.apache.spark.MapOutputTrackerMaster
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.{ResultStage, ShuffleMapStage}
+import org.apache.spark.scheduler.ShuffleMapStage
 import org.apache.spark.shuffle.checksum.RowBasedChecksum
 
 /** A map stage with checksums, whose tasks Spark's scheduler is about to launch. Only that scheduler's thread may use it. */
@@ -34,13 +34,7 @@ final class StartingMapStage private (stage: ShuffleMapStage) {
   /** Whoever is serialized with the stage and holds these gets, in each task, the copy that the task's writer adds its rows to. */
   def runningChecksums: Array[RowBasedChecksum] = stage.shuffleDep.rowBasedChecksums
 
-  /** Whether it runs for a job that takes only some later partitions of a result, as those of `toLocalIterator` and `take` do. */
-  def continuesAResult: Boolean =
-    stage.jobIds.flatMap(stage.rdd.context.dagScheduler.jobIdToActiveJob.get).map(_.finalStage).exists {
-      case result: ResultStage =>
-        result.partitions.length < result.rdd.getNumPartitions && result.partitions.exists(_ > 0)
-      case _ => false
-    }
+  def runsOnlyFor(jobId: Int): Boolean = stage.jobIds.forall(_ == jobId)
 
   /** Spark then runs the stage's other tasks too, after those that it is launching. */
   def forgetOutputs(): Unit = tracker.unregisterAllMapAndMergeOutput(stage.shuffleDep.shuffleId)

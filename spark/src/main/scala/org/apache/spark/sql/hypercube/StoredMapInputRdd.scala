@@ -2,12 +2,13 @@ package org.apache.spark.sql.hypercube
 
 import java.io.ObjectOutputStream
 
+import scala.concurrent.Future
 import scala.reflect.classTag
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.{InterruptibleIterator, Partition, SparkEnv, TaskContext}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.hypercube.StartingMapStage
+import org.apache.spark.scheduler.hypercube.{SparkJob, StartingMapStage}
 import org.apache.spark.shuffle.checksum.RowBasedChecksum
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
@@ -37,7 +38,9 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
   /** The checksums that lost map outputs must have again, since a program holds some of their rows and will read the rest. */
   private var requiredChecksums = Map.empty[Int, Long]
   private var runningChecksums = Array.empty[RowBasedChecksum]
-  @transient @volatile private var isSplit = false
+
+  /** The outcomes of the jobs that hand a program only some of the rows, by their ids. One that has succeeded is enough. */
+  @transient @volatile private var partialReadings = Map.empty[Int, Future[Unit]]
 
   /** Spark's scheduler serializes the RDD for each attempt at its stage, and has no other hook for that moment. */
   private def writeObject(out: ObjectOutputStream): Unit = {
@@ -53,7 +56,7 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
       val caches = if (lost.isEmpty) Nil else cachesAbove
       irreplaceable =
         if (caches.exists(_.elementClassTag == classTag[CachedBatch])) lost.keysIterator.toSet else Set.empty
-      requiredChecksums = if (caches.nonEmpty || isSplit || stage.continuesAResult) lost else Map.empty
+      requiredChecksums = if (caches.nonEmpty || mayBePartlyRead(stage)) lost else Map.empty
       runningChecksums = stage.runningChecksums
     }
     out.defaultWriteObject()
@@ -63,8 +66,16 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     Lineage.of(cache).contains(this) && StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions
   }
 
-  /** The other parts of a `randomSplit` may be read at any later time, and need the same rows. */
-  def noteRandomSplit(): Unit = isSplit = true
+  /** Once the job has succeeded, the rest may be read at any later time, and no job may replace the rows by others. */
+  def notePartialReading(job: SparkJob): Unit = synchronized {
+    if (!partialReadings.values.exists(_.value.exists(_.isSuccess)))
+      partialReadings = partialReadings.filterNot(_._2.value.exists(_.isFailure)) + (job.id -> job.outcome)
+  }
+
+  /** A job that is still running may succeed before the stage ends, unless the stage runs for it alone. */
+  private def mayBePartlyRead(stage: StartingMapStage): Boolean = partialReadings.exists { case (job, outcome) =>
+    outcome.value.fold(!stage.runsOnlyFor(job))(_.isSuccess)
+  }
 
   /** Whether both copies of some partition are gone. */
   def isLost: Boolean =
