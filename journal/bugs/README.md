@@ -38,6 +38,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One session's cache gave others the rows of a removed result](cache-outlives-result.md)
 - [A cached DataFrame with a draw over a join of files was computed again if a query used it twice](cached-draw-drawn-again.md)
 - [A cached table made new queries fail after a load](cached-table-keeps-old-columns.md)
+- [The parts of `randomSplit` overlapped when a cache was filled again](cached-split-overlaps.md)
 - [A view of cached files kept its old rows after its session wrote to the folder](cached-view-misses-own-write.md)
 - [A cancelled query that had been reduced kept its cores](cancel-reduced.md)
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](cancellation-test-timed-out.md)

@@ -13,3 +13,5 @@
 **Cost.** Such an overwrite needs room for the old rows and the new.
 
 **Limits.** A partition that a site's metastore locates outside its table's folder is still deleted at the start, as in Spark.
+
+What stayed open here was closed by [a new commit protocol](../decisions/publishing-files.md).

@@ -15,7 +15,10 @@ Refusing to compute the partition at all, as for a cached DataFrame, would also 
 
 **Cost.** Such a job fails after a double loss, also where the difference would have done no harm, as in the last digits of a partial sum.
 
-**Not covered.** By reading, another action on the same plan, run between two jobs of an iterator, may still replace the lost output unnoticed. A shuffle that a program adds to an RDD is left as in Spark.
+**Another action in between** could still replace the lost output unnoticed, since the check looked at the job that was running. Now the shuffle remembers any job that has taken only some partitions, as it did a split, and holds every other job to the same rows.
+That replaces the first and third case by one. No job tells which iterator it belongs to, so after `take(1)` a later action on the same plan fails too if lost rows come out otherwise. `norDoesAnotherActionMakeThatChoiceForIt` tests it.
+
+**Not covered.** A shuffle that a program adds to an RDD is left as in Spark.
 
 **A cost that an independent tester found.** PySpark broadcasts a function of over 1 MB, and a job with such a function is taken for a split. Over `join.limit(n).rdd` it now fails after one loss, in 3 of 3 runs.
 The fix stays, since a real split with such a function would otherwise overlap in silence.

@@ -17,3 +17,5 @@
 - `crashed-write-leaves-part`: just after the first of two files has been moved, the folder has 50 of the 100 new rows, none of the old ones, and no `_SUCCESS`.
   Swapping whole folders would take two renames, with no result between them, and would not serve an append.
 - `failed-overwrite-loses-file`: a single file is deleted at the start, since the write's staging folder lies below that very path.
+
+What stayed open here was closed by [a new commit protocol](../decisions/publishing-files.md).

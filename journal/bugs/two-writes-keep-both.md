@@ -27,3 +27,5 @@ An append of which only some files were deleted would fit no order, so an overwr
 An announcement for each partition was considered and not built. Such a write removes no other staging folder, so it cannot tell a crashed write from a paused one, and a crash would block that partition for good.
 
 The first form of this fix [caused a loss](overwrite-deletes-later-write.md).
+
+What stayed open here was closed by [a new commit protocol](../decisions/publishing-files.md).

@@ -145,7 +145,10 @@ class InterruptedWritesTest {
     void aWriteThatStallsWhileAnotherRunsSpoilsNeither(String disk, Form form) throws IOException {
         String other = form.sql.replace("(1", "(2").replace("13, 1, 2", "23, 1, 2");
         var others = form.result.stream().map(id -> id > 10 ? id + 10 : id).toList();
-        var both = Stream.concat(form.result.stream(), others.stream()).distinct().sorted().toList();
+        var both = Stream.concat(form.result.stream(), others.stream())
+                .distinct()
+                .sorted()
+                .toList();
         for (int step = 1; ; step++) {
             createTable(disk, form);
             var run = new Interruption(step, false, () -> spark.sql(other)).of(() -> spark.sql(form.sql));
@@ -167,13 +170,14 @@ class InterruptedWritesTest {
             Path folder = freshPath("local");
             var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
                     .of(() -> rows.write().format(format).save(folder.toString()));
-            boolean hasFiles = diskOf(folder).globStatus(new Path(folder, "part-*")).length > 0;
-            for (String wildcard : hasFiles ? List.of("", "/part-*", "/*." + extension) : List.<String>of()) {
+            boolean hasRows = diskOf(folder).globStatus(new Path(folder, "part-0*")).length > 0;
+            for (String wildcard : hasRows ? List.of("", "/part-*", "/*." + extension) : List.<String>of()) {
                 read(() -> spark.read().schema(rows.schema()).format(format).load(folder + wildcard))
                         .ifPresent(ids -> assertEquals(List.of(0L, 1L), ids, run + " and " + wildcard));
             }
             if (!run.hasStruck()) {
-                assertEquals(2, spark.read().format(format).load(folder.toString()).count());
+                assertEquals(
+                        2, spark.read().format(format).load(folder.toString()).count());
                 break;
             }
         }
@@ -188,7 +192,8 @@ class InterruptedWritesTest {
                 out.writeBytes("1\n2\n3\n");
             }
             var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
-                    .of(() -> spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString()));
+                    .of(() ->
+                            spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString()));
             var found = read(() -> spark.read().csv(file.toString()));
             if (found.isEmpty() && !exists(file)) {
                 found = read(() -> spark.read().csv(file.getParent() + "/.replaced-*/rows.csv"));
@@ -261,7 +266,10 @@ class InterruptedWritesTest {
             }
         }
         diskOf(folder).create(new Path(folder, "_SUCCESS")).close();
-        spark.conf().set("spark.sql.sources.partitionOverwriteMode", form == Form.DYNAMIC_PARTITIONS ? "dynamic" : "static");
+        spark.conf()
+                .set(
+                        "spark.sql.sources.partitionOverwriteMode",
+                        form == Form.DYNAMIC_PARTITIONS ? "dynamic" : "static");
         spark.sql("DROP TABLE IF EXISTS t");
         spark.sql("CREATE TABLE t (id BIGINT, day INT) USING csv %s LOCATION '%s'"
                 .formatted(form.isPartitioned ? "PARTITIONED BY (day)" : "", folder));
@@ -348,7 +356,8 @@ class InterruptedWritesTest {
 
         @Override
         public String toString() {
-            return "The write that met it at step %d and %s".formatted(step, isConfirmed ? "succeeded" : "threw " + failure);
+            return "The write that met it at step %d and %s"
+                    .formatted(step, isConfirmed ? "succeeded" : "threw " + failure);
         }
     }
 }

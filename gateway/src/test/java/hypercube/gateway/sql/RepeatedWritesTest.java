@@ -19,8 +19,8 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
@@ -141,7 +141,10 @@ class RepeatedWritesTest {
     @ParameterizedTest
     @ValueSource(strings = {"overwrite", "append"})
     void anOverwriteWaitsForAWriteThatIsPublishing(String mode) {
-        meet(GatedFiles.beforePublishing, () -> hundredRows(() -> {}).mode(mode).parquet("gated:" + out), () -> spark.range(7).write().mode("overwrite").parquet("gated:" + out));
+        meet(
+                GatedFiles.beforePublishing,
+                () -> hundredRows(() -> {}).mode(mode).parquet("gated:" + out),
+                () -> spark.range(7).write().mode("overwrite").parquet("gated:" + out));
         assertEquals(7, spark.read().parquet(out.toString()).count());
     }
 
@@ -170,7 +173,10 @@ class RepeatedWritesTest {
     @Test
     void anAppendWhileAnOverwriteDeletesKeepsAllItsRows() {
         twoPartitions(0).mode("overwrite").parquet("gated:" + out);
-        meet(GatedFiles.afterDeleting, () -> twoPartitions(10).mode("overwrite").parquet("gated:" + out), () -> twoPartitions(20).mode("append").parquet("gated:" + out));
+        meet(
+                GatedFiles.afterDeleting,
+                () -> twoPartitions(10).mode("overwrite").parquet("gated:" + out),
+                () -> twoPartitions(20).mode("append").parquet("gated:" + out));
         var ids = spark.read().parquet(out.toString()).select("id").sort("id");
         assertEquals(List.of(10L, 11L, 20L, 21L), ids.as(Encoders.LONG()).collectAsList());
     }
@@ -188,7 +194,8 @@ class RepeatedWritesTest {
     void anOverwriteWritesThroughNoLink(@TempDir File elsewhere) throws IOException {
         hundredRows(() -> {}).parquet(elsewhere.toString());
         Files.createSymbolicLink(new File(out, "part=1").toPath(), elsewhere.toPath());
-        var failure = assertThrows(IOException.class, () -> twoPartitions(0).mode("overwrite").parquet(out.toString()));
+        var failure = assertThrows(
+                IOException.class, () -> twoPartitions(0).mode("overwrite").parquet(out.toString()));
         assertTrue(failure.getMessage().contains("part=1 is a link"), failure::toString);
         assertEquals(List.of("part=1"), List.of(out.list()));
         assertEquals(100, spark.read().parquet(out.toString()).count());
@@ -196,10 +203,15 @@ class RepeatedWritesTest {
 
     @Test
     void anOverwriteOfAPartitionsPathTakesTurnsWithOneOfItsTable() {
-        twoPartitions(0).parquet(out.toString());
+        twoPartitions(0).mode("append").parquet(out.toString());
         Runnable table = () -> twoPartitions(10).mode("overwrite").parquet("gated:" + out);
         Runnable partition = () -> spark.range(20, 21).write().mode("overwrite").parquet("gated:" + out + "/part=0");
-        var rows = (Supplier<List<Long>>) () -> spark.read().parquet(out.toString()).select("id").sort("id").as(Encoders.LONG()).collectAsList();
+        var rows = (Supplier<List<Long>>) () -> spark.read()
+                .parquet(out.toString())
+                .select("id")
+                .sort("id")
+                .as(Encoders.LONG())
+                .collectAsList();
         meet(GatedFiles.beforePublishing, table, partition);
         assertEquals(List.of(11L, 20L), rows.get());
         meet(GatedFiles.beforePublishing, partition, table);
@@ -211,7 +223,8 @@ class RepeatedWritesTest {
         var writers = Executors.newFixedThreadPool(8);
         try {
             LongStream.range(0, 24)
-                    .mapToObj(n -> CompletableFuture.runAsync(() -> twoPartitions(2 * n).mode("append").parquet(out + "/new"), writers))
+                    .mapToObj(n -> CompletableFuture.runAsync(
+                            () -> twoPartitions(2 * n).mode("append").parquet(out + "/new"), writers))
                     .toList()
                     .forEach(CompletableFuture::join);
         } finally {
@@ -247,7 +260,10 @@ class RepeatedWritesTest {
                 .mode("overwrite")
                 .option("partitionOverwriteMode", "dynamic")
                 .partitionBy("part");
-        meet(GatedFiles.beforePublishing, () -> write.get().parquet("gated:" + out), () -> write.get().parquet("gated:" + out));
+        meet(
+                GatedFiles.beforePublishing,
+                () -> write.get().parquet("gated:" + out),
+                () -> write.get().parquet("gated:" + out));
         assertEquals(100, spark.read().parquet(out.toString()).count(), "Both results are there");
     }
 

@@ -71,7 +71,7 @@ class ShortFilesTest {
             String root = "hdfs://localhost:" + hdfs.getNameNodePort();
             try (var spark =
                     SparkSession.builder().config(DriverSettings.addTo(conf)).create()) {
-                var rows = spark.range(100).write();
+                var rows = spark.range(100).write().mode("append");
                 for (String format : new String[] {"json", "parquet"}) {
                     rows.format(format).save(root + "/kept-" + format);
                     assertEquals(
@@ -81,6 +81,8 @@ class ShortFilesTest {
                                     .load(root + "/kept-" + format)
                                     .count());
 
+                    // Rows are staged within a folder only if it exists.
+                    hdfs.getFileSystem().mkdirs(new Path("/doomed-" + format));
                     var failure = assertThrows(Exception.class, () -> rows.save(root + "/doomed-" + format), format);
                     assertTrue(Throwables.getStackTraceAsString(failure).contains("has 0 bytes"));
                     assertFalse(hdfs.getFileSystem().exists(new Path("/doomed-" + format + "/_SUCCESS")));

@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -57,7 +57,11 @@ class UnfinishedOverwritesTest {
                 Exception.class, () -> spark.read().parquet(crashed.toString()).count());
         assertTrue(ExceptionUtils.getStackTrace(failure).contains("part-unfinished-write-"), failure::toString);
         assertFalse(new File(crashed, "_SUCCESS").exists(), "A part has the mark of success");
-        spark.range(0).write().mode("append").option("hypercube.write.patience", "0s").parquet(crashed.toString());
+        spark.range(0)
+                .write()
+                .mode("append")
+                .option("hypercube.write.patience", "0s")
+                .parquet(crashed.toString());
         assertEquals(5, spark.read().parquet(crashed.toString()).count());
         assertEquals(100, spark.read().parquet(out.toString()).count());
     }

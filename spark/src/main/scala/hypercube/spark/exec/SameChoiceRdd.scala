@@ -39,7 +39,8 @@ private[spark] final class SameChoiceRdd(
     var count, digest = 0L
     rows.map(asBytes(_)).tapEach { row =>
       count += 1
-      digest += XXH64.hashUnsafeBytes(row.getBaseObject, row.getBaseOffset, row.getSizeInBytes, if (inOrder) count else 0)
+      digest += XXH64
+        .hashUnsafeBytes(row.getBaseObject, row.getBaseOffset, row.getSizeInBytes, if (inOrder) count else 0)
     } ++ {
       if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition, count, digest))) {
         throw new CodedException(

@@ -39,7 +39,9 @@ private[fixes] object FolderChange {
     for (change <- changes) {
       val absolute = change.folder.toUri.getPath
       val isBelow = OutputFiles.upwardsFrom(change.folder).contains(root)
-      WritableUtils.writeString(out, if (isBelow) absolute.stripPrefix(root.toUri.getPath).stripPrefix("/") else absolute)
+      WritableUtils.writeString(
+        out,
+        if (isBelow) absolute.stripPrefix(root.toUri.getPath).stripPrefix("/") else absolute)
       Seq(change.added, change.removed).foreach(names => WritableUtils.writeStringArray(out, names.toArray))
     }
   }

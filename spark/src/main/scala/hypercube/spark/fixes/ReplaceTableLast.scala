@@ -8,7 +8,7 @@ import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.TableIdentifier
-import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, SessionCatalog}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.command.{DDLUtils, LeafRunnableCommand}
@@ -52,25 +52,22 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     def write(): Unit = session.sessionState
       .executePlan(CreateTable(table.copy(identifier = draft), SaveMode.Overwrite, Some(query)))
       .assertCommandExecuted()
-    def rename(from: TableIdentifier, to: TableIdentifier): Unit = {
-      catalog.refreshTable(from)
-      catalog.renameTable(from, to)
-    }
-    def drop(other: TableIdentifier): Unit = Try(catalog.dropTable(other, ignoreIfNotExists = true, purge = false)).failed
-      .foreach(logWarning(s"$other could not be dropped", _))
+    def drop(other: TableIdentifier): Unit =
+      Try(catalog.dropTable(other, ignoreIfNotExists = true, purge = false)).failed
+        .foreach(logWarning(s"$other could not be dropped", _))
 
     refuseOverlap(session, catalog.getTableMetadata(name))
     // A given path may be the old table's, whose columns and partitions would not describe the new files.
     val hasPath = table.storage.locationUri.nonEmpty
     try {
       if (!hasPath) write()
-      rename(name, previous)
+      rename(catalog, name, previous)
       try {
         if (hasPath) write()
-        rename(draft, name)
+        rename(catalog, draft, name)
       } catch {
         case failure: Throwable =>
-          Try(rename(previous, name)).failed.foreach(failure.addSuppressed)
+          Try(rename(catalog, previous, name)).failed.foreach(failure.addSuppressed)
           throw failure
       }
     } finally drop(draft)
@@ -80,16 +77,35 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     Nil
   }
 
+  /** Spark's in-memory catalog moves a managed table's folder, but leaves its partitions at their former places. */
+  private def rename(catalog: SessionCatalog, from: TableIdentifier, to: TableIdentifier): Unit = {
+    val before = new Path(catalog.getTableMetadata(from).location).toString
+    catalog.refreshTable(from)
+    catalog.renameTable(from, to)
+    val renamed = catalog.getTableMetadata(to)
+    val after = new Path(renamed.location).toString
+    if (after != before && renamed.partitionColumnNames.nonEmpty && renamed.tracksPartitionsInCatalog) {
+      val moved = for {
+        partition <- catalog.listPartitions(to)
+        place = new Path(partition.location).toString if place.startsWith(before + "/")
+      } yield partition.copy(storage =
+        partition.storage.copy(locationUri = Some(new Path(after + place.stripPrefix(before)).toUri)))
+      if (moved.nonEmpty) catalog.alterPartitions(to, moved)
+    }
+  }
+
   /** A managed table's folder moves with its name, and is deleted with it. */
   private def refuseOverlap(session: SparkSession, old: CatalogTable): Unit =
     for (location <- table.storage.locationUri if old.tableType == CatalogTableType.MANAGED) {
       val settings = session.sessionState.newHadoopConf()
-      def upwardsFrom(place: Path): Seq[Path] = OutputFiles.upwardsFrom(place.getFileSystem(settings).makeQualified(place))
+      def upwardsFrom(place: Path): Seq[Path] =
+        OutputFiles.upwardsFrom(place.getFileSystem(settings).makeQualified(place))
       val (wanted, managed) = (upwardsFrom(new Path(location)), upwardsFrom(new Path(old.location)))
       if (wanted.contains(managed.head) || managed.contains(wanted.head))
         throw new CodedException(
           ErrorCode.BAD_OPTION,
           s"The path ${wanted.head} overlaps the folder of ${old.identifier}, which goes when that table does. " +
-            "Give another path, or none.")
+            "Give another path, or none."
+        )
     }
 }

@@ -53,7 +53,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
       earlier.filterNot(_.isPublishing).foreach(_.discardStaged())
     }
     if (files.isFile(root) && (overwritten.isEmpty || replacesPartitions || files.isLink(root)))
-      throw new IOException(s"$root is a file or a link to one. Only a plain file can be replaced, by overwriting all of it.")
+      throw new IOException(
+        s"$root is a file or a link to one. Only a plain file can be replaced, by overwriting all of it.")
     if (!files.isFolder(root)) WriteLog.besideRoot(root, jobId).foreach(ownFolder = _)
     super.setupJob(job)
   }
@@ -115,7 +116,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     files.delete(checksumOf(file))
   }
 
-  private def filesOf(job: JobContext): OutputFiles = new OutputFiles(new Path(path).getFileSystem(job.getConfiguration))
+  private def filesOf(job: JobContext): OutputFiles = new OutputFiles(
+    new Path(path).getFileSystem(job.getConfiguration))
 
   /** One spelling for each place, since a catalog may give a partition's with or without a port. */
   private def qualified(job: JobContext, place: Path): Path = {

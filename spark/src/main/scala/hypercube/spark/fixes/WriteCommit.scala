@@ -69,7 +69,8 @@ private[fixes] final class WriteCommit(
       new IOException(
         s"The write to $root is saved, but what it replaces is still there, so readers fail. " +
           s"Remove the cause, and append no rows to finish it: ${failure.getMessage}",
-        failure)
+        failure
+      )
     else if (wasUndone)
       new IOException(
         s"Another job has taken over $root while this one stalled, so this one has published nothing. Run it again.",

@@ -40,7 +40,8 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
   def isPublishing: Boolean = files.exists(claim) || files.exists(plan)
 
   /** By the file system's clock. An object store has no time for a folder. */
-  def lastSignOfLifeMillis: Long = files.list(folder).filterNot(_.isDirectory).map(_.getModificationTime).maxOption.getOrElse(0L)
+  def lastSignOfLifeMillis: Long =
+    files.list(folder).filterNot(_.isDirectory).map(_.getModificationTime).maxOption.getOrElse(0L)
 
   def showSignOfLife(): Unit = files.touch(heartbeat)
 
@@ -127,7 +128,8 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
   }
 
   /** The rows are settled, so this may not fail the write. */
-  private def markSuccess(mark: Path): Unit = Try(if (files.exists(mark) && !files.exists(success)) files.move(mark, success))
+  private def markSuccess(mark: Path): Unit = Try(
+    if (files.exists(mark) && !files.exists(success)) files.move(mark, success))
 
   /** Safe at any moment, since it leaves all that [[settle]] needs. The write fails unless it has moved all its files. */
   def discardStaged(): Unit = for (staging <- stagingFolders if files.isFolder(staging)) {

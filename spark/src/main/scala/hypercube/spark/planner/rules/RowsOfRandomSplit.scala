@@ -53,7 +53,8 @@ private[spark] object RowsOfRandomSplit {
   /** @param order goes before the columns, which only break its ties */
   def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] = {
     val id = rows.id
-    rows.mapPartitions(part => if (columns.nonEmpty && isSplit(id)(TaskContext.get())) sorted(part, columns, order) else part)
+    rows.mapPartitions(part =>
+      if (columns.nonEmpty && isSplit(id)(TaskContext.get())) sorted(part, columns, order) else part)
   }
 
   /** Fails a job that splits other rows than the first such job did. */

@@ -12,7 +12,12 @@ import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, Attribut
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, ShuffleQueryStageExec, TableCacheQueryStageExec}
+import org.apache.spark.sql.execution.adaptive.{
+  AQEShuffleReadExec,
+  BroadcastQueryStageExec,
+  ShuffleQueryStageExec,
+  TableCacheQueryStageExec
+}
 import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec, ObjectHashAggregateExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange._
@@ -123,7 +128,11 @@ private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean
  * @param isGathered whether the child is a shuffle into one partition, which may hold the only copy of a LIMIT's choice
  * @param keepsOrder whether the child's order may have been asked for, by keys that are gone. It is then checked, not changed.
  */
-final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGathered: Boolean = false, keepsOrder: Boolean = false)
+final case class SortIfSplitExec(
+    order: Seq[SortOrder],
+    child: SparkPlan,
+    isGathered: Boolean = false,
+    keepsOrder: Boolean = false)
     extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
@@ -133,7 +142,8 @@ final case class SortIfSplitExec(order: Seq[SortOrder], child: SparkPlan, isGath
 
   override protected def doExecute(): RDD[InternalRow] = {
     val rows =
-      if (isGathered || keepsOrder) RowsOfRandomSplit.sameIfSplit(child.execute(), output, keepsOrder) else child.execute()
+      if (isGathered || keepsOrder) RowsOfRandomSplit.sameIfSplit(child.execute(), output, keepsOrder)
+      else child.execute()
     if (keepsOrder) rows else RowsOfRandomSplit.sortedIfSplit(rows, output, order)
   }
 

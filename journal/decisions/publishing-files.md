@@ -1,0 +1,48 @@
+# Publishing the files of a `df.write`
+
+## The problem
+
+Six fixes of `StagedWrites` had each closed one race, and two had opened another ([the last of them](../bugs/overwrite-deletes-later-write.md)). Three losses stayed open, each with a reproduction:
+
+- A driver that was killed as it published left some of 400 new rows, none of the 5 old ones, and no error for a reader.
+- Two dynamic overwrites of 200 partitions both succeeded and kept both results, if the first was paused.
+- A failed overwrite of a single file, or of a partition outside its table's folder, lost it. Reading Spark's source showed the same for `saveAsTable`, which drops the table before the first task.
+
+They are one kind: a commit is many operations, and nothing recorded which of them belonged together.
+
+## Options
+
+Only the chosen one was built. The others were ruled out by reading Spark's and Hadoop's sources, and have no numbers.
+
+| Option | Verdict |
+|---|---|
+| Stage beside the folder, rename the old aside and the new in | The first idea. Between the renames the folder is missing, and Spark reads a table or partition whose folder is missing as empty, without an error. It serves neither an append nor several partitions. It loses the folder's permissions and quota, cannot move a mount point, and is a copy file by file on an object store |
+| A manifest that readers follow | Stock Spark does not follow it. That is a table format, and the store is one |
+| A lock with a lease | A paused holder goes on deleting after its lease has ended |
+| Store a plan, and let any later write finish it | Safe without a clock, and needs no fencing. But an append that crashed and is run again then doubles its rows, and a plan that fails for a permission blocks the folder for good |
+| Store a plan, commit it by one rename, and let any later write undo or finish it | Chosen |
+
+## The design
+
+A write claims the folder, lists what it replaces, and stores a plan. It moves markers in, then its files, and commits by renaming its claim. Only then does it delete the old files, and last the markers.
+
+- **Nothing is renamed aside.** Undoing deletes the new files and finishing deletes the old ones. Both name single files, can be repeated, and work on an object store.
+- **A stalled writer is fenced by deletion.** Without its claim it cannot commit, and without its staged files it cannot move any. So the 30 seconds of patience decide who waits, and never what is kept.
+- **A marker is an unreadable data file**, since that is the only thing that stock Spark does not skip. Spark ignores files in the root of a partitioned folder, so every changed folder has its own.
+  Any bytes are valid CSV, so for text the marker is a false `.gz`, with a second one in a folder that `*.csv` matches.
+- **A folder is cleared only while it has the write's marker**, and plans are relative to their folder. So a copy of a crashed folder is repaired without touching the original, and a planted plan deletes nothing elsewhere.
+- **New partitions enter the catalog before the commit.** Spark adds them after it, where a crash left an append in the older partitions only.
+
+Gone are the announcement with its second listing, the rule that a write gives way to one that is publishing, and the separate paths for whole folders, static partitions and dynamic ones.
+
+A link where a partition's new folder must be is refused. Moving files through it and then deleting it would lose them, and swapping it for a folder leaves a moment without the partition.
+
+## Tests
+
+`InterruptedWritesTest` crashes, fails and stalls six forms of write before each of their steps in turn, on a local disk, and one each on HDFS and on a disk that renames by copying. No real object store was tried.
+
+## Cost
+
+COSTS
+
+A reader that lists a folder during an append now fails, where it used to get a part of that append. [The manual](../../docs/writing-files.md#limits) lists the readers that a marker cannot reach.
