@@ -4,8 +4,6 @@ import java.io.IOException
 import java.nio.charset.StandardCharsets.UTF_8
 import java.util.UUID
 
-import scala.util.Try
-
 import hypercube.spark.fixes.OutputFiles.child
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.{PENDING_DIR_NAME, SUCCEEDED_FILE_NAME}
@@ -127,9 +125,12 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
     files.delete(previousSuccess)
   }
 
-  /** The rows are settled, so this may not fail the write. */
-  private def markSuccess(mark: Path): Unit = Try(
-    if (files.exists(mark) && !files.exists(success)) files.move(mark, success))
+  /** Another caller of [[settle]] may be doing the same. */
+  private def markSuccess(mark: Path): Unit = {
+    def isDue: Boolean = files.exists(mark) && !files.exists(success)
+    try if (isDue) files.move(mark, success)
+    catch { case _: IOException if !isDue => }
+  }
 
   /** Safe at any moment, since it leaves all that [[settle]] needs. The write fails unless it has moved all its files. */
   def discardStaged(): Unit = for (staging <- stagingFolders if files.isFolder(staging)) {
