@@ -41,8 +41,20 @@ A link where a partition's new folder must be is refused. Moving files through i
 
 `InterruptedWritesTest` crashes, fails and stalls six forms of write before each of their steps in turn, on a local disk, and one each on HDFS and on a disk that renames by copying. No real object store was tried.
 
+It found three faults of the first version. Spark's in-memory catalog does not move a renamed table's partitions, so the new table of `saveAsTable` read as empty. A passing failure could lose the `_SUCCESS` of a dynamic overwrite. Both are mended.
+And a new folder reads as empty, to a reader with its own schema, until its markers are there and before any row is. That stays, as a limit.
+
 ## Cost
 
-COSTS
+Overwrites on a local disk, in turn with Spark's own committer in one embedded engine, on a heavily loaded machine. These are the seconds of three runs after a first. The earlier `StagedWrites` was not timed.
+
+| Overwrite | This protocol | Spark's |
+|---|---|---|
+| One small file | 1.7 to 2.3 | 1.6 to 1.9 |
+| 20 million rows in 8 files | 2.5 to 2.8 | 2.3 to 2.5 |
+| 400 files | 7.2 to 8.1 | 5.9 to 8.1 |
+| 500 partitions of one row | 13.7 to 19.5 | 6.2 to 11.8 |
+
+Each changed folder costs a marker or two, which the driver writes, moves and deletes one at a time. On a local disk it also syncs each new file, which Spark does not.
 
 A reader that lists a folder during an append now fails, where it used to get a part of that append. [The manual](../../docs/writing-files.md#limits) lists the readers that a marker cannot reach.
