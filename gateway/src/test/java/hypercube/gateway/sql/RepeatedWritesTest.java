@@ -354,10 +354,10 @@ class RepeatedWritesTest {
         @Override
         public boolean delete(Path target, boolean recursive) throws IOException {
             boolean deleted = super.delete(target, recursive);
-            if (target.toString().contains("part=")) {
-                pass(afterDeleting);
-            } else if (deleted && target.getName().equals("_claim")) {
+            if (deleted && target.getName().equals("_claim")) {
                 pass(afterWithdrawing);
+            } else if (target.toString().contains("part=")) {
+                pass(afterDeleting);
             }
             return deleted;
         }
