@@ -14,6 +14,6 @@ The store made it worse in two places. The collector deleted a whole folder when
 
 **Cost.** One round trip to the journals in each call. An HDFS that is not ours must fence its NameNodes itself.
 
-**Since then.** The reproduction on five machines stopped striking. It lost the packets that held a manifest's or a folder's name, and a secure cluster now encrypts them. With `secure = false` it strikes again.
-`ReturningClientTest` needs no timing: every call goes to the deposed NameNode first, for the latest version, a load's input and a load's folder. With a stock NameNode all three answers are stale, and with ours none is.
+**Since then.** The reproduction on five machines stopped striking. It lost the packets that held a manifest's or a folder's name, and a secure cluster now encrypts them. With `secure = false` it strikes again, and all three cases hold.
+`ReturningClientTest` needs no timing: every call goes to the deposed NameNode first, for the latest version, a load's input and a load's folder. With a stock NameNode every answer is stale, and with ours none is.
 `faults/run deposed` has real loads, queries and expiry, and resets connections whatever their bytes are.

@@ -15,7 +15,7 @@ A planning thread is now held still between the look at its stack and the stop, 
 
 In a trial, 30 endless regular expressions were stopped on each of Java 17, 21 and 25. On 21 and 25 all ended within 100 ms. On 17 only 13 did, and the rest needed [further pauses](stop-arrives-late.md), which therefore stay.
 
-**Test.** `EndlessPlanningTest` and `TaskReaperTest`.
+**Test.** `EndlessPlanningTest` and `TaskReaperTest`, which also passed once on Java 21. So did an endless query in `explain_batch`, on PySpark with our jar and Java 21. The suite runs only on 17.
 
 **Cost.** JNA is a new library, also inside the jar for a site's own Spark, where it keeps its package because its native part is bound to that. It is loaded at the first stop, which took 0.1 to 0.3 s.
 Java 24 and later print a warning then. Under a debugger nobody else may suspend threads, so nothing is stopped, and the log says so.

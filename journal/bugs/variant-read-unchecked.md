@@ -19,4 +19,12 @@ Reading the parts as a struct and rebuilding them ourselves would save the secon
 **Cost.** The encoded parts of a file's shredded variants are read twice, those of all its columns if any variant is read. The store's own variants are checked again, since an early build may have stored a malformed one.
 On a site's own Spark, `spark.sql.variant.pushVariantIntoScan` is now off unless the site sets it, and Parquet files are read by rows where a variant is read.
 
+Over 2 million variants on four cores of a busy machine, with four warm runs of each build in turn:
+
+| Read | Before | After |
+|---|---|---|
+| A stored table | 0.9 to 1.3 s | 1.2 to 1.5 s |
+| A shredded file, checked through Parquet's example records, which we tried first | 1.7 to 1.9 s | 4.7 to 5.9 s |
+| The same, with converters that keep only the encoded parts | 1.9 to 2.1 s | 1.8 to 2.5 s |
+
 **Not covered.** The readers of Iceberg and Delta Lake, and Spark's second Parquet reader, which is off by default, rebuild a shredded variant before any hook. Their result is checked, but not the parts.

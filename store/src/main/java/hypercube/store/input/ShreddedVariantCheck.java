@@ -5,13 +5,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.column.page.PageReadStore;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.io.api.Converter;
+import org.apache.parquet.io.api.GroupConverter;
+import org.apache.parquet.io.api.PrimitiveConverter;
+import org.apache.parquet.io.api.RecordMaterializer;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -21,11 +22,20 @@ import org.apache.parquet.schema.Type;
  * Checks the encoded parts of a Parquet file's shredded variants. Spark rebuilds a variant from them unchecked, and what
  * it builds is well formed whatever they were. The typed parts need no check, and are not read.
  */
-final class ShreddedVariantCheck {
+final class ShreddedVariantCheck extends RecordMaterializer<Boolean> {
     private static final String METADATA = "metadata";
     private static final String VALUE = "value";
 
-    private ShreddedVariantCheck() {}
+    private final GroupConverter root;
+    private boolean isSound = true;
+
+    // Of the variant that is being read.
+    private final List<byte[]> values = new ArrayList<>();
+    private Binary metadata;
+
+    private ShreddedVariantCheck(MessageType encoded) {
+        root = new PartReader(encoded, false);
+    }
 
     /** Reads the rest of the reader's row groups. */
     static boolean passes(ParquetFileReader reader) throws IOException {
@@ -41,9 +51,9 @@ final class ShreddedVariantCheck {
                 if (rowGroup == null) {
                     return true;
                 }
-                var rows = columns.getRecordReader(rowGroup, new GroupRecordConverter(encoded));
+                var rows = columns.getRecordReader(rowGroup, new ShreddedVariantCheck(encoded));
                 for (long row = 0; row < rowGroup.getRowCount(); row++) {
-                    if (!isSound(rows.read())) {
+                    if (!rows.read()) {
                         return false;
                     }
                 }
@@ -67,30 +77,62 @@ final class ShreddedVariantCheck {
         return encoded.isEmpty() ? Optional.empty() : Optional.of(group.withNewFields(encoded));
     }
 
-    private static boolean isSound(Group group) {
-        return hasBytes(group.getType(), METADATA)
-                ? bytesOf(group, METADATA).allMatch(metadata -> VariantBytes.areWellFormed(metadata, valuesIn(group)))
-                : groupsIn(group).allMatch(ShreddedVariantCheck::isSound);
+    @Override
+    public GroupConverter getRootConverter() {
+        return root;
     }
 
-    private static List<byte[]> valuesIn(Group group) {
-        List<byte[]> values = new ArrayList<>(bytesOf(group, VALUE).toList());
-        groupsIn(group).forEach(part -> values.addAll(valuesIn(part)));
-        return values;
+    @Override
+    public Boolean getCurrentRecord() {
+        return isSound;
     }
 
-    private static Stream<byte[]> bytesOf(Group group, String name) {
-        int count = hasBytes(group.getType(), name) ? group.getFieldRepetitionCount(name) : 0;
-        return IntStream.range(0, count)
-                .mapToObj(at -> group.getBinary(name, at).getBytes());
+    /** Collects a group's encoded parts, and checks them at the end of their variant. */
+    private final class PartReader extends GroupConverter {
+        private final boolean isVariant;
+        private final Converter[] fields;
+
+        PartReader(GroupType group, boolean isInVariant) {
+            isVariant = !isInVariant && hasBytes(group, METADATA);
+            fields = group.getFields().stream()
+                    .map(field -> field.isPrimitive()
+                            ? readerOfBytes(isVariant && isBytes(field, METADATA))
+                            : new PartReader(field.asGroupType(), isInVariant || isVariant))
+                    .toArray(Converter[]::new);
+        }
+
+        @Override
+        public Converter getConverter(int field) {
+            return fields[field];
+        }
+
+        @Override
+        public void start() {
+            if (isVariant) {
+                metadata = Binary.EMPTY;
+                values.clear();
+            }
+        }
+
+        @Override
+        public void end() {
+            if (isVariant && !values.isEmpty()) {
+                isSound &= VariantBytes.areWellFormed(metadata.getBytes(), values);
+            }
+        }
     }
 
-    private static Stream<Group> groupsIn(Group group) {
-        return IntStream.range(0, group.getType().getFieldCount())
-                .filter(field -> !group.getType().getType(field).isPrimitive())
-                .boxed()
-                .flatMap(field -> IntStream.range(0, group.getFieldRepetitionCount(field))
-                        .mapToObj(at -> group.getGroup(field, at)));
+    private Converter readerOfBytes(boolean isMetadata) {
+        return new PrimitiveConverter() {
+            @Override
+            public void addBinary(Binary bytes) {
+                if (isMetadata) {
+                    metadata = bytes;
+                } else {
+                    values.add(bytes.getBytes());
+                }
+            }
+        };
     }
 
     private static boolean hasBytes(GroupType group, String name) {
