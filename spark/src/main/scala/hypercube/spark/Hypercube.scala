@@ -62,6 +62,9 @@ object Hypercube {
    */
   def expectMore(session: classic.SparkSession, more: Boolean): Unit = QueryReducer.expectMore(session, more)
 
+  /** Forgets the queries that the session has expected. Their layout stays, for any query that it serves. */
+  def endBatch(session: classic.SparkSession): Unit = QueryReducer.endBatch(session)
+
   /**
    * Uses the idle executors to prepare for the layout of the queries that have been expected so far. It runs small jobs, and moves
    * no row. Only speed depends on it, and it may be called again as more queries are expected.

@@ -40,6 +40,7 @@ import hypercube.spark.query.{
 }
 import hypercube.spark.rings.SearchFunctions
 import hypercube.spark.runtime.HypercubeSettings
+import hypercube.spark.runtime.scope.SessionLocal
 import hypercube.spark.since.{ExpandSince, NarrowByVersions, Since, SkipOldTables}
 import org.apache.spark.sql
 import org.apache.spark.sql.SparkSessionExtensions
@@ -56,6 +57,7 @@ import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     SupportedSpark.require()
+    extensions.injectColumnar(_ => new SessionLocal.Values)
     // A session builds its checks before its first query, and by then it has its settings.
     extensions.injectCheckRule { session =>
       ElasticThreadPools.watch(session.sessionState.conf)

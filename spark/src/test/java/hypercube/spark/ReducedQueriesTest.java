@@ -11,6 +11,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -196,6 +197,23 @@ class ReducedQueriesTest {
             reduced(spark, COUNT);
             System.gc();
             return plan.get() == null;
+        });
+    }
+
+    /** The session's batch and its latest reports lead back to it. Layouts and Spark's threads may keep a few. */
+    @Test
+    void aSessionIsNotKeptAliveByItsOwnQueries() throws Exception {
+        var freed = new ArrayList<WeakReference<?>>();
+        for (int sessions = 0; sessions < 10; sessions++) {
+            var spark = batch(LocalSpark.session(), COUNT);
+            try (var watch = Hypercube.watch(spark, estimate -> spark.version())) {
+                spark.sql(COUNT).collect();
+            }
+            freed.add(new WeakReference<>(spark));
+        }
+        Eventually.holds("a session was collected", () -> {
+            System.gc();
+            return freed.stream().anyMatch(session -> session.get() == null);
         });
     }
 

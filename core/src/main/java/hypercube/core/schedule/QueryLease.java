@@ -39,16 +39,18 @@ public final class QueryLease implements AutoCloseable {
 
     /** Whether the query has taken far more than its share of the cores, and has long been held to it. */
     public boolean isRunaway() {
-        return runaway.isDone();
+        return runaway.isDone() && !runaway.isCancelled();
     }
 
-    /** Completes on the scheduler's thread when that becomes true. */
+    /** Completes on the scheduler's thread when that becomes true. It fails if the lease is closed before. */
     public CompletableFuture<Void> namedRunaway() {
         return runaway.copy();
     }
 
+    /** A closed lease may be kept with its query's report, so it lets go of all who listen to it. */
     @Override
     public void close() {
+        runaway.cancel(false);
         scheduler.end(this);
     }
 }

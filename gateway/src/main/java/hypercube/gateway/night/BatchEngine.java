@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 
 /** What a night asks of its driver. Everything is done in one session, with the rights of the night's user. */
-public interface BatchEngine {
+public interface BatchEngine extends AutoCloseable {
     /** A folder that the cluster writes, and the step that makes it appear. */
     record Target(String url, ResultPublisher.LastRename rename) {}
 
@@ -77,4 +77,8 @@ public interface BatchEngine {
 
     /** Whether the driver's own cores run the tasks. */
     boolean isLocal();
+
+    /** Frees what the driver has kept for the night's queries. */
+    @Override
+    void close();
 }

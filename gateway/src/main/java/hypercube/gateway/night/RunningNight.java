@@ -120,14 +120,17 @@ public final class RunningNight {
                 // A client that has missed the night's end submits it again, which must not begin it again.
                 Optional<BatchSummary> last = folder.log()
                         .filter(log -> log.isLastOf(submission.options().id()));
-                ended.complete(
-                        last.isPresent()
-                                ? last.get()
-                                : run(new BatchRunner(submission, engine.get(), folder, clock, stopped), pinRenewal));
+                ended.complete(last.isPresent() ? last.get() : runOn(engine.get(), clock, pinRenewal));
             } catch (Throwable failure) {
                 ended.completeExceptionally(failure);
             }
         });
+    }
+
+    private BatchSummary runOn(BatchEngine engine, InstantSource clock, Duration pinRenewal) throws IOException {
+        try (engine) {
+            return run(new BatchRunner(submission, engine, folder, clock, stopped), pinRenewal);
+        }
     }
 
     private BatchSummary run(BatchRunner runner, Duration pinRenewal) throws IOException {

@@ -350,7 +350,8 @@ public final class TrackedQuery {
             took = elapsed();
             notifyAll();
         }
-        // A query that is remembered must not keep its execution's responses alive.
+        // A query that is remembered must not keep its execution's responses or its session alive.
+        writing = () -> false;
         answered = () -> false;
         tellRefusal = why -> {};
     }

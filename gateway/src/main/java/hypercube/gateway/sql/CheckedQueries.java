@@ -63,6 +63,11 @@ final class CheckedQueries {
         return keyOf(session, author, sql).map(PLANS.asMap()::remove).map(ExpectedQuery::toRun);
     }
 
+    /** Drops the plans that were not taken, such as those of a night that was stopped. */
+    static void dropAllOf(SparkSession session) {
+        PLANS.asMap().keySet().removeIf(key -> key.session.equals(session.sessionUUID()));
+    }
+
     private static boolean usesDefinitions(LogicalPlan plan) {
         return plan.exists(step -> step instanceof View
                 || step instanceof SQLFunctionNode

@@ -254,6 +254,14 @@ final class SessionBatchEngine implements BatchEngine {
         return session.sparkContext().isLocal();
     }
 
+    @Override
+    public void close() {
+        CheckedQueries.dropAllOf(session);
+        if (!session.sparkContext().isStopped()) {
+            Hypercube.endBatch(session);
+        }
+    }
+
     private boolean isOff(String setting) {
         return "false".equalsIgnoreCase(session.conf().get(setting, "true"));
     }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,6 +26,7 @@ import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
 import java.io.File;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.classic.SparkSession;
@@ -399,6 +402,25 @@ class NightProceduresTest {
                     Json.read(Files.readString(out.resolve(name + "/_report.json")), JsonNode.class)
                             .get("version")
                             .asLong());
+        }
+    }
+
+    /** The gateway still has the reports of the night's queries. */
+    @Test
+    void aNightThatHasEndedIsFreed() throws Exception {
+        var freed = new ArrayList<WeakReference<Object>>();
+        String pairs = "SELECT a.x FROM t a JOIN t b ON b.x = a.x";
+        var night = detached(Map.of("ann", pairs, "bob", pairs + " "));
+        Supplier<BatchEngine> engine = () -> {
+            BatchEngine made = engineOf(night);
+            freed.add(new WeakReference<>(made));
+            return made;
+        };
+        var summary = new NightRegistry(Duration.ofDays(1)).submit(night, engine, 1).attend("");
+        assertEquals(2, Json.tree(summary).get("complete").asInt());
+        for (int collections = 0; !freed.get(0).refersTo(null); collections++) {
+            assertTrue(collections < 100, "The night is still reachable");
+            System.gc();
         }
     }
 

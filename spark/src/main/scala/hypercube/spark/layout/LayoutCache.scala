@@ -1,12 +1,12 @@
 package hypercube.spark.layout
 
-import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage}
 import hypercube.spark.logical.{RowOrigins, TableSnapshot}
 import hypercube.spark.logical.scans.ScanGraph
 import hypercube.spark.runtime.{DriverRuntime, ExecutorRuntime, HypercubeConf}
+import hypercube.spark.runtime.scope.SessionLocal
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
 
@@ -50,7 +50,7 @@ private[layout] final case class ClusterSize(executors: Int, cores: Int, executo
 
 /** A driver's layouts, and the batches that want them. */
 private[spark] final class LayoutCache private (private val runtime: DriverRuntime) {
-  private val batches = new WeakHashMap[SparkSession, Batch]
+  private val batches = new SessionLocal[Batch]
   private val designing = new ReentrantLock
   @volatile private var layouts = List.empty[ClusterLayout]
 
@@ -58,10 +58,12 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private var displaced = List.empty[ClusterLayout]
   @volatile private var capacity = ClusterSize(1, 1, 0, 0)
 
-  def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
+  def batchOf(session: SparkSession): Option[Batch] = batches.get(session)
+
+  def endBatch(session: SparkSession): Unit = batches.remove(session)
 
   def expect(session: SparkSession, join: ScanGraph, hasPriority: Boolean): Unit =
-    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch(hasPriority))).expect(join)
+    batches.getOrElseUpdate(session, new Batch(hasPriority)).expect(join)
 
   /** Of those that are built, the one that has most of these tables. */
   def readyFor(tables: Set[TableSnapshot]): Option[ClusterLayout] = {

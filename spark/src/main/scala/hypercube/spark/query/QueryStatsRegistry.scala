@@ -11,6 +11,7 @@ import hypercube.spark.exec.{BroadcastInputExec, CountedLoopExec, CountedProduct
 import hypercube.spark.ledger.{QueryLedger, QueryListener, RowLimit, Work}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.runtime.ClusterModel
+import hypercube.spark.runtime.scope.SessionLocal
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -32,7 +33,7 @@ private[spark] object QueryStatsRegistry {
   private val open = new ConcurrentHashMap[String, QueryStats]().asScala
 
   /** Each session's last few, newest first, under their property or their execution. */
-  private val recent = new WeakHashMap[SparkSession, List[(String, QueryStats)]]
+  private val recent = new SessionLocal[List[(String, QueryStats)]]
 
   private val heard = new WeakHashMap[SparkContext, Unit]().asScala
 
@@ -79,19 +80,20 @@ private[spark] object QueryStatsRegistry {
     try work
     finally {
       hidden.close()
-      synchronized(recent.put(session, all(session).filter(_._2 ne hidden)))
+      synchronized(recent.set(session, all(session).filter(_._2 ne hidden)))
     }
   }
 
   private def unwatched = new QueryStats(_ => (), () => ())
 
-  private def all(session: SparkSession) = synchronized(recent.getOrDefault(session, Nil))
+  private def all(session: SparkSession) = recent.get(session).getOrElse(Nil)
 
   private def remember(session: SparkSession, id: String)(watch: => QueryStats): QueryStats = synchronized {
     all(session).collectFirst { case (`id`, known) => known }.getOrElse {
       val (kept, older) = all(session).splitAt(Remembered)
-      recent.put(session, (id -> watch) :: kept ++ older.find(_._2.hasJoin))
-      all(session).head._2
+      val added = watch
+      recent.set(session, (id -> added) :: kept ++ older.find(_._2.hasJoin))
+      added
     }
   }
 }
