@@ -14,9 +14,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Decides which query starts next. Interactive queries go first, and a quarter of the places is kept for them. Among
- * them, the next is the oldest of an analyst who runs fewest. Batches share the {@link ConcurrencyWindow} equally, except
- * that one which is going to miss its deadline goes before the others.
+ * Decides which query starts next. There are two sides, the interactive queries and the batches, and a running query is
+ * never put back. So a quarter of the places is kept for each side, and a free place goes to the side that runs fewer.
+ *
+ * <p>Among interactive queries, the next is the oldest of an analyst who runs fewest. Batches share the {@link
+ * ConcurrencyWindow} equally, except that one which is going to miss its deadline goes before the others.
  */
 final class QueryQueue {
     private final Map<String, ScheduledQuery> all = new HashMap<>();
@@ -31,6 +33,7 @@ final class QueryQueue {
     private int mostLimit = Integer.MAX_VALUE;
     private int cores = 1;
     private boolean isPaused;
+    private boolean wasLastInteractive;
 
     void limit(int least, int most) {
         leastLimit = least;
@@ -69,7 +72,7 @@ final class QueryQueue {
                     .add(query);
         } else {
             // A place that has just been left goes to those who were waiting.
-            startInteractive(decisions);
+            startWhatFits(nowMillis, decisions);
             long own = interactive.stream()
                     .filter(other -> other.user().equals(query.user()))
                     .count();
@@ -107,44 +110,57 @@ final class QueryQueue {
     }
 
     void startWhatFits(long nowMillis, Consumer<SchedulerDecision> decisions) {
-        startInteractive(decisions);
-        int forBatches = limit() - limit() / 4;
-        int places = Math.min(window.size(cores), forBatches);
-        while (hasRoom() && runningInBatches() < forBatches) {
-            Optional<BatchQueue> next = batches.values().stream()
-                    .filter(batch -> batch.anyWaiting().filter(this::mayRun).isPresent() && hasPlace(batch, places))
-                    .min(Comparator.comparing((BatchQueue batch) -> deadlineIfLate(batch, nowMillis))
-                            .thenComparingInt(BatchQueue::running));
+        while (!isPaused && running.size() < limit()) {
+            Optional<ScheduledQuery> next = isTurnOfBatches()
+                    ? takeFromBatch(nowMillis).or(this::takeInteractive)
+                    : takeInteractive().or(() -> takeFromBatch(nowMillis));
             if (next.isEmpty()) {
                 return;
             }
-            start(next.get().startNext(next.get().terms().parallel().orElse(places), nowMillis), decisions);
+            start(next.get(), decisions);
         }
+    }
+
+    /** Sides that run equally many take turns, so that they can share even a single place. */
+    private boolean isTurnOfBatches() {
+        int lead = runningInteractive() - runningInBatches();
+        return lead > 0 || lead == 0 && wasLastInteractive;
     }
 
     private int limit() {
         return Math.max(leastLimit, Math.min(mostLimit, 2 * cores));
     }
 
-    private boolean hasRoom() {
-        return !isPaused && running.size() < limit();
+    private int limitOfASide() {
+        return limit() - limit() / 4;
     }
 
-    private void startInteractive(Consumer<SchedulerDecision> decisions) {
-        while (hasRoom()) {
-            Optional<ScheduledQuery> next = interactive.stream()
-                    .filter(this::mayRun)
-                    .min(Comparator.comparingInt(query -> runningByAnalyst.getOrDefault(query.demand.analyst(), 0)));
-            if (next.isEmpty()) {
-                return;
-            }
-            interactive.remove(next.get());
-            start(next.get(), decisions);
+    private Optional<ScheduledQuery> takeInteractive() {
+        if (runningInteractive() >= limitOfASide()) {
+            return Optional.empty();
         }
+        Optional<ScheduledQuery> next = interactive.stream()
+                .filter(this::mayRun)
+                .min(Comparator.comparingInt(query -> runningByAnalyst.getOrDefault(query.demand.analyst(), 0)));
+        next.ifPresent(interactive::remove);
+        return next;
+    }
+
+    private Optional<ScheduledQuery> takeFromBatch(long nowMillis) {
+        if (runningInBatches() >= limitOfASide()) {
+            return Optional.empty();
+        }
+        int places = Math.min(window.size(cores), limitOfASide());
+        return batches.values().stream()
+                .filter(batch -> batch.anyWaiting().filter(this::mayRun).isPresent() && hasPlace(batch, places))
+                .min(Comparator.comparing((BatchQueue batch) -> deadlineIfLate(batch, nowMillis))
+                        .thenComparingInt(BatchQueue::running))
+                .map(batch -> batch.startNext(batch.terms().parallel().orElse(places), nowMillis));
     }
 
     private void start(ScheduledQuery query, Consumer<SchedulerDecision> decisions) {
         running.add(query);
+        wasLastInteractive = !query.isInBatch();
         count(runningByUser, query.user(), 1);
         count(runningByAnalyst, query.demand.analyst(), 1);
         decisions.accept(new SchedulerDecision.StartQuery(query.id));
@@ -166,6 +182,10 @@ final class QueryQueue {
 
     private boolean mayRun(ScheduledQuery query) {
         return runningByUser.getOrDefault(query.user(), 0) < query.demand.user().mostRunning();
+    }
+
+    private int runningInteractive() {
+        return running.size() - runningInBatches();
     }
 
     private int runningInBatches() {

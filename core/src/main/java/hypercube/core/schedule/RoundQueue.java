@@ -44,6 +44,9 @@ final class RoundQueue {
     private long lastStartMillis;
     private long busyMillis;
 
+    /** Interactive rounds and those of batches take turns at the memory, so that a stream of either cannot keep it. */
+    private boolean wasMemoryLastGivenToInteractive;
+
     RoundQueue(QueryQueue queries, ScratchAccount scratch) {
         this.queries = queries;
         this.scratch = scratch;
@@ -80,8 +83,9 @@ final class RoundQueue {
         if (justMeasured && (unheldTasks() > 0 || reading.runningTasks() == 0 && reading.load() >= 0.5)) {
             busyMillis = nowMillis;
         }
+        boolean batchesGoFirst = wasMemoryLastGivenToInteractive;
         List<ScheduledRound> inOrder = waiting()
-                .sorted(Comparator.comparing((ScheduledRound round) -> round.demand.isInBatch())
+                .sorted(Comparator.comparing((ScheduledRound round) -> round.demand.isInBatch() != batchesGoFirst)
                         .thenComparingDouble(round -> -round.demand.workNanos() / round.demand.cells()))
                 .toList();
         // Once a round waits for something, those behind it may not take that, or it could wait for ever.
@@ -123,6 +127,9 @@ final class RoundQueue {
         round.enter(State.MAPPING, nowMillis);
         if (round.takesTurns(reading.cores()) || !needsLittleMemory(round)) {
             lastStartMillis = nowMillis;
+        }
+        if (!needsLittleMemory(round)) {
+            wasMemoryLastGivenToInteractive = !round.demand.isInBatch();
         }
         scratch.reserve(round.id, round.query, round.demand.scratchBytes());
         decisions.accept(new SchedulerDecision.StartRound(round.id));

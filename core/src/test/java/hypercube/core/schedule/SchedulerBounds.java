@@ -96,6 +96,7 @@ final class SchedulerBounds {
         waitingInteractive.remove(query);
         assertTrue(running.size() <= mostQueries, "too many queries run");
         assertTrue(count(SchedulerBounds::isInBatch) <= mostQueries - mostQueries / 4, "batches leave no place");
+        assertTrue(runningInteractive() <= mostQueries - mostQueries / 4, "interactive queries leave no place");
         assertTrue(ofItsUser(query) <= query.demand.user().mostRunning(), "a user runs too many queries");
         query.demand
                 .batch()
@@ -142,6 +143,7 @@ final class SchedulerBounds {
         for (SimulatedQuery query : waitingInteractive) {
             assertFalse(
                     running.size() < mostQueries
+                            && runningInteractive() < mostQueries - mostQueries / 4
                             && ofItsUser(query) < query.demand.user().mostRunning(),
                     "an interactive query waits although there is a place");
         }
@@ -162,6 +164,10 @@ final class SchedulerBounds {
 
     private static boolean isInBatch(SimulatedQuery query) {
         return query.demand.batch().isPresent();
+    }
+
+    private int runningInteractive() {
+        return running.size() - count(SchedulerBounds::isInBatch);
     }
 
     private int ofItsUser(SimulatedQuery query) {

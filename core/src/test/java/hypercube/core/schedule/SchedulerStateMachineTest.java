@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule of the scheduler by itself, on four executors of eight cores, each with 100 bytes for cells and 100 on disk. */
 class SchedulerStateMachineTest {
@@ -79,6 +81,39 @@ class SchedulerStateMachineTest {
         assertEquals(6, started().size());
         interactive("watchlist", OPERATOR, "x");
         assertEquals("watchlist", started().get(6));
+    }
+
+    @Test
+    void aCrowdThatNeverEndsLeavesPlacesForABatch() {
+        tell(new SchedulerEvent.QueriesLimited(8, 8));
+        crowd(20);
+        assertEquals(6, started().size());
+        batch(terms(100), many(20));
+        assertEquals(List.of("x/a 0", "x/a 1"), started().subList(6, started().size()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 8, 64})
+    void aCrowdAndABatchShareThePlacesEqually(int places) {
+        tell(new SchedulerEvent.QueriesLimited(places, places));
+        crowd(400);
+        batch(terms(100), many(400));
+        IntStream.range(0, 100 + 2 * places).forEach(oldest -> end(started().get(oldest)));
+        List<String> latest =
+                started().subList(started().size() - 100, started().size());
+        assertEquals(50, latest.stream().filter(name -> name.startsWith("x/")).count(), 4);
+    }
+
+    @Test
+    void largeInteractiveRoundsAndABatchsTakeTurnsAtTheMemory() {
+        batch(terms(2), many(2));
+        round(1, "first", 1, 60, Map.of());
+        round(3, "x/a 1", 1, 60, Map.of());
+        for (int id = 4; id < 10; id++) {
+            assertNull(round(id, "crowd " + id, 1, 30, Map.of()), "it would take what the batch waits for");
+        }
+        tell(new SchedulerEvent.RoundFinished(1));
+        assertInstanceOf(StartRound.class, answerTo(3));
     }
 
     @Test
@@ -330,6 +365,10 @@ class SchedulerStateMachineTest {
 
     private void interactive(String name, UserLimits user, String analyst) {
         tell(new SchedulerEvent.QuerySubmitted(name, QueryDemand.interactive(name, user, analyst)));
+    }
+
+    private void crowd(int analysts) {
+        IntStream.range(0, analysts).forEach(i -> interactive("crowd " + i, OPERATOR, "analyst " + i));
     }
 
     private void end(String query) {
