@@ -344,6 +344,27 @@ class RepeatedLossesTest {
         }
     }
 
+    /** Three whole buildings have spent all the rows, and a mending that keeps every shard moves none. */
+    @Test
+    void aMendingCostsOnlyTheRowsThatItMoves() throws Exception {
+        Hypercube.expect(spark.sql(PAIRS));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var service = find(
+                            SurvivorRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
+                    .service();
+            var locate = new DriverRequest.LocateSurvivors(0);
+            for (int loss = 0; loss < 5; loss++) {
+                if (loss < 2) BatchLayouts.lose(spark);
+                else BatchLayouts.of(spark).ready().get().halt("A link was cut");
+                Eventually.holds("they are found", () -> ((Option<?>) service.answer(locate)).isDefined());
+            }
+            assertEquals(
+                    1.5 * watch.reduction().layout().orElseThrow().rows(),
+                    watch.report().layoutRows());
+        }
+    }
+
     @Test
     void aBrokenLayoutIsReportedUntilTheDriverKnows() throws Exception {
         Outcome.inABatch(spark, PAIRS);

@@ -31,7 +31,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
   private val id = runtime.scheduler.newShuffleId()
   private var buildings = 0
-  private var lastBuilding, nextBuilding = new LayoutBuilding(definition.movedRows)
+  private var lastBuilding = unlimitedBuilding
   private val brokenInARow = new AtomicInteger
 
   /** How many there are, by the number of buildings when they began. */
@@ -86,17 +86,25 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
    * pays for. Tries that move no row are free, and several are made.
    */
   def generation(budget: LayoutBudget, appendedRows: Long = 0): CompletableFuture[LayoutGeneration] = synchronized {
-    if (budget.admits(id, if (isGone) nextBuilding else lastBuilding, appendedRows)) {
-      if (isGone) startBuilding()
+    def remainingRows = budget.remainingRows(id, definition.movedRows, appendedRows)
+    def refusal =
+      new IllegalStateException(
+        "the layout was lost too often, and one more building could move over 1.5 times its estimate")
+    if (isGone && remainingRows.map(startBuilding).isEmpty) CompletableFuture.failedFuture(refusal)
+    else {
       startReviews()
-      current.get.whenComplete { (_, failure) =>
-        Option(failure).map(_.getCause).collect { case broken: BrokenBuildingException =>
-          budget.waste(broken.takeRows())
+      val building = lastBuilding
+      current.get.handle[LayoutGeneration] { (generation, failure) =>
+        Option(failure).map(_.getCause) match {
+          case Some(costly: CostlyBuildingException) if remainingRows.forall(_ < costly.rows) => throw refusal
+          case _ if !budget.admits(id, building, appendedRows) => throw refusal
+          case Some(broken: BrokenBuildingException) =>
+            budget.waste(broken.takeRows())
+            throw failure
+          case Some(_) => throw failure
+          case None => generation
         }
       }
-    } else {
-      val reason = "the layout was lost too often, and one more building could move over 1.5 times its estimate"
-      CompletableFuture.failedFuture(new IllegalStateException(reason))
     }
   }
 
@@ -159,31 +167,30 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   private def isGone: Boolean = current.forall(building => building.isDone && built(building).forall(_.isLost))
 
-  private def startBuilding(): Unit = {
+  private def startBuilding(mostRows: Long): Unit = {
     estate = current.flatMap(built).orElse(estate)
     val predecessor = estate
-    val building = countBuilding()
-    def generation(): LayoutGeneration = {
-      val built = build(predecessor, ClusterLayout.Tries)
-      building.rows = built.builtRows
-      built
-    }
-    current = Some(CompletableFuture.supplyAsync(() => generation(), ClusterLayout.building))
+    val building = new LayoutBuilding(definition.movedRows, mostRows)
+    countBuilding(building)
+    current = Some(
+      CompletableFuture.supplyAsync(() => build(predecessor, building, ClusterLayout.Tries), ClusterLayout.building))
   }
 
-  private def countBuilding(): LayoutBuilding = {
+  private def countBuilding(building: LayoutBuilding): Unit = {
     buildings += 1
-    lastBuilding = nextBuilding
-    nextBuilding = new LayoutBuilding(definition.movedRows)
-    lastBuilding
+    lastBuilding = building
   }
+
+  /** For a building that no query has asked for. */
+  private def unlimitedBuilding = new LayoutBuilding(definition.movedRows, definition.movedRows)
 
   /** A query outside a batch builds nothing, so a layout that has kept most of its executors is mended unasked. */
   private def mend(): Unit = ClusterLayout.reviewing.execute { () =>
     val alive = runtime.scheduler.executors
     def isWorthMending(lost: LayoutGeneration) =
       lost.canBeInherited && 2 * lost.executors.count(alive) > lost.executors.size
-    synchronized(if (isGone && !isRetired && current.flatMap(built).exists(isWorthMending)) startBuilding())
+    synchronized(
+      if (isGone && !isRetired && current.flatMap(built).exists(isWorthMending)) startBuilding(definition.movedRows))
   }
 
   /** Reviews follow each other for as long as the layout is in use. */
@@ -214,13 +221,14 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val isUnbalanced = serving.executors.size > 1 && roster.measure(serving)
     val executors = roster.choose(serving.executors)
     if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
-      val heir = buildOn(executors, Some(serving))
+      val building = unlimitedBuilding
+      val heir = buildOn(executors, Some(serving), building)
       var isUsed = false
       change {
         isUsed = current.flatMap(built).contains(serving)
         if (isUsed) {
           replaced ::= buildings -> serving
-          countBuilding().rows = heir.builtRows
+          countBuilding(building)
           current = Some(CompletableFuture.completedFuture(heir))
         }
       }
@@ -231,16 +239,20 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
     Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
 
-  @tailrec private def build(predecessor: Option[LayoutGeneration], tries: Int): LayoutGeneration = Try {
+  @tailrec private def build(
+      predecessor: Option[LayoutGeneration],
+      building: LayoutBuilding,
+      tries: Int): LayoutGeneration = Try {
     val holders = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound)
     val executors = roster.choose(holders)
     if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
-    buildOn(executors, predecessor.filter(_.canBeInherited))
+    buildOn(executors, predecessor.filter(_.canBeInherited), building)
   } match {
     case Success(generation) =>
       predecessor.foreach(_.lose("The layout has been mended"))
       brokenInARow.set(0)
       generation
+    case Failure(costly: CostlyBuildingException) => throw costly
     case Failure(broken: BrokenBuildingException) =>
       ClusterLayout.log.warn(broken.getMessage)
       if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) giveUp(predecessor)
@@ -253,7 +265,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
         throw new LayoutLostException(s"The layout could not be built: ${cause.getMessage}")
       }
       Thread.sleep(ClusterLayout.RetryPause.toMillis)
-      build(predecessor, tries - 1)
+      build(predecessor, building, tries - 1)
   }
 
   /** The fault may lie in what is inherited, so the next try begins from nothing. */
@@ -262,10 +274,13 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     predecessor.foreach(_.lose("The layout could not be mended"))
   }
 
-  private def buildOn(executors: Seq[String], predecessor: Option[LayoutGeneration]): LayoutGeneration = {
+  private def buildOn(
+      executors: Seq[String],
+      predecessor: Option[LayoutGeneration],
+      building: LayoutBuilding): LayoutGeneration = {
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
     val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
-    generation.build(predecessor)
+    generation.build(predecessor, building)
     generation
   }
 }

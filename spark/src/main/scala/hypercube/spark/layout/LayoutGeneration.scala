@@ -12,7 +12,7 @@ import scala.util.{Failure, Success}
 import hypercube.core.layout.{CopyDegrees, KeyDegrees, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
-import hypercube.spark.ledger.QueryListener
+import hypercube.spark.ledger.{LayoutBuilding, QueryListener}
 import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorCommand, MessageSerializer, RequestHandler}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.hypercube.PeerAddress
@@ -28,6 +28,10 @@ private[spark] final class BrokenBuildingException(reason: String, rows: Long) e
   /** Only the first caller gets them. */
   def takeRows(): Long = uncounted.getAndSet(0)
 }
+
+/** A building was given up before any row moved, since it would have moved more than its query can afford. */
+private final class CostlyBuildingException(val rows: Long)
+    extends LayoutLostException(f"The layout's building would move $rows%,d rows")
 
 /**
  * A layout on a fixed set of executors. It ends for good when one of them is lost or cannot reach another, and whatever
@@ -58,8 +62,6 @@ private[spark] final class LayoutGeneration(
   private val isClosed = new AtomicBoolean
   private val coverBytes = new AtomicLong
   private val unreportedCost = new AtomicReference[Option[LayoutCost]](None)
-
-  private var movedRows = 0L
 
   @volatile private var isBuilt = false
   @volatile private var isDraining = false
@@ -92,15 +94,17 @@ private[spark] final class LayoutGeneration(
   def canBeInherited: Boolean = isBuilt && !isClosed.get
 
   /** Returns when every member has its shards. Those that it has from the predecessor are not built again. */
-  def build(predecessor: Option[LayoutGeneration]): Unit = try {
+  def build(predecessor: Option[LayoutGeneration], building: LayoutBuilding): Unit = try {
     val start = System.nanoTime
     runtime.open(id, this)
     watchExecutors()
     open(predecessor)
     val scans = definition.tables.filter(_ => placement.lacksShards).map(table => scansOf(table.copies, table.scan))
     val inherited = placement.inherited
-    movedRows =
+    val movedRows =
       definition.movedRows - predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
+    if (movedRows > building.mostRows) throw new CostlyBuildingException(movedRows)
+    building.rows = movedRows
     val built = askAll[BuiltLayout] { member =>
       val own = scans.map(_(member))
       LayoutCommand.Build(
@@ -132,10 +136,13 @@ private[spark] final class LayoutGeneration(
         f"of ${assignment.shards} shards and $keptCovers covering queries, shipped ${placement.shipped.cardinality}, and " +
         f"moved $movedRows%,d rows. The slowest executor has ${speeds.min / speeds.max}%.2f of the speed of the fastest")
   } catch {
+    case costly: CostlyBuildingException =>
+      lose(costly.getMessage)
+      throw costly
     case failure: Exception =>
       lose(Option(failure.getCause).getOrElse(failure).getMessage)
       val reason = s"The layout could not be built: ${loss.get.getMessage}"
-      throw if (movedRows > 0) new BrokenBuildingException(reason, movedRows) else loss.get
+      throw if (building.rows > 0) new BrokenBuildingException(reason, building.rows) else loss.get
   }
 
   def locate(reduction: Long, atom: Int, columns: Array[Int]): SurvivorLocation =
@@ -153,9 +160,6 @@ private[spark] final class LayoutGeneration(
     val replies = executors.indices.map(ask[Long](_, LayoutCommand.BusyTime))
     CompletableFuture.allOf(replies: _*).thenApply(_ => replies.map(_.join()))
   }
-
-  /** What its building moved. */
-  def builtRows: Long = movedRows
 
   /** Only the first caller gets it. */
   def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)

@@ -24,16 +24,21 @@ private[spark] final class LayoutBudget {
   def waste(rows: Long): Unit = synchronized(wasted += rows)
 
   /**
-   * Whether the query may use this building, which then counts.
+   * The most rows that one more building may move. None if the query may use no other.
    *
    * @param appendedRows are laid out anew for each building
    */
+  def remainingRows(layout: Int, wholeRows: Long, appendedRows: Long): Option[Long] = synchronized {
+    val before = used(layout)
+    val remaining =
+      LayoutEstimate.MOST_BUILDINGS * wholeRows - before.iterator.map(_.rows + appendedRows).sum - appendedRows
+    if (before.size < LayoutEstimate.MOST_BUILDINGS) Some(wholeRows)
+    else Option.when(remaining >= 0 && before.size < LayoutBudget.MostPartialBuildings)(remaining)
+  }
+
+  /** Whether the query may use this building, which has ended and then counts. */
   def admits(layout: Int, building: LayoutBuilding, appendedRows: Long): Boolean = synchronized {
-    val all = used(layout) + building
-    val rows = all.iterator.map(_.rows + appendedRows).sum
-    val isAffordable =
-      all.size <= LayoutBudget.MostPartialBuildings && rows <= LayoutEstimate.MOST_BUILDINGS * building.wholeRows
-    if (all.size <= LayoutEstimate.MOST_BUILDINGS || isAffordable) used(layout) = all
+    if (remainingRows(layout, building.wholeRows, appendedRows).exists(_ >= building.rows)) used(layout) += building
     used(layout)(building)
   }
 }
@@ -44,7 +49,13 @@ private[ledger] object LayoutBudget {
   private val MostPartialBuildings: Int = 12
 }
 
-/** One building of a layout. It counts as moving every row until it has succeeded, and may then have kept most shards. */
-private[spark] final class LayoutBuilding(val wholeRows: Long) {
-  @volatile var rows: Long = wholeRows
+/**
+ * One building of a layout. A mending moves only the shards that its members lack, which is known before any row moves.
+ *
+ * @param mostRows what the query that has begun it can afford
+ */
+private[spark] final class LayoutBuilding(val wholeRows: Long, val mostRows: Long) {
+
+  /** What it has moved. If it broke off, all that it was going to. */
+  @volatile var rows: Long = 0
 }
