@@ -6,21 +6,24 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
 import hypercube.store.TableName;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.slf4j.LoggerFactory;
 
 /**
  * The users and the hashes of their tokens: a file for each in the shared storage, so that all gateways agree.
@@ -28,13 +31,15 @@ import org.apache.hadoop.fs.Path;
  * <p>Requests are checked against a copy in memory. A copy that could not be refreshed for a while may still hold a
  * revoked token, so then only {@code admin} gets in.
  *
+ * <p>A user whose files cannot be read is neither let in nor called unknown, since the files may only be away for a moment.
+ * What that user has begun goes on, as the files were last read. The other users are not affected.
+ *
  * <p>Gateways share no lock, so no change writes back what it has read. A limit that is changed has a file of its own,
  * which is named after the token's hash and so ends with that token.
  */
 public final class UserRegistry {
     private static final User ADMIN = User.operator("admin");
     private static final Duration TRUSTED = Duration.ofMinutes(1);
-    private static final int MAX_FILE_BYTES = 4096;
     private static final int SECRET_BYTES = 24;
     private static final Pattern SECRET = Pattern.compile("(?<=\\.)[0-9a-f]{" + 2 * SECRET_BYTES + "}");
     private static final String HIDDEN = "[token]";
@@ -43,20 +48,22 @@ public final class UserRegistry {
 
     private record StoredUser(User user, String tokenHash) {}
 
-    private record StoredText(String text, long modifiedMillis) {}
-
-    private record Copy(Map<String, StoredUser> byName, long readNanos) {}
+    /** @param byName has an unreadable user as last read, if that ever was */
+    private record Copy(Map<String, StoredUser> byName, Set<String> unreadable, long readNanos) {}
 
     private final Path folder;
     private final Path limitsFolder;
-    private final Map<String, StoredText> textsByFileName = new HashMap<>();
+    private final FolderTexts users;
+    private final FolderTexts limits;
     private final String adminToken;
     private final String adminHash;
-    private volatile Copy copy = new Copy(Map.of(), System.nanoTime() - TRUSTED.toNanos());
+    private volatile Copy copy = new Copy(Map.of(), Set.of(), System.nanoTime() - TRUSTED.toNanos());
 
     public UserRegistry(Path folder, String adminToken) {
         this.folder = folder;
         this.limitsFolder = new Path(folder, ".limits");
+        this.users = new FolderTexts(folder);
+        this.limits = new FolderTexts(limitsFolder);
         this.adminToken = adminToken;
         this.adminHash = hash(adminToken);
     }
@@ -68,8 +75,9 @@ public final class UserRegistry {
             return ADMIN;
         }
         Copy known = copy;
-        requireTrusted(known);
-        StoredUser entry = known.byName().get(token.substring(0, Math.max(0, token.lastIndexOf('.'))));
+        String name = token.substring(0, Math.max(0, token.lastIndexOf('.')));
+        requireTrusted(known, name);
+        StoredUser entry = known.byName().get(name);
         if (entry == null || !entry.tokenHash().equals(hash)) {
             throw new CodedException(ErrorCode.BAD_CREDENTIALS, "The token is unknown or has been revoked.");
         }
@@ -85,7 +93,7 @@ public final class UserRegistry {
     public void requireSubmitter(String name, RequestToken token) {
         boolean isAdmin = name.equals(ADMIN.name());
         if (!isAdmin) {
-            requireTrusted(copy);
+            requireTrusted(copy, name);
         }
         if (!(isAdmin ? token.hash().equals(adminHash) : stillHas(name, token))) {
             throw new CodedException(
@@ -93,9 +101,15 @@ public final class UserRegistry {
         }
     }
 
-    private static void requireTrusted(Copy known) {
+    private static void requireTrusted(Copy known, String name) {
         if (System.nanoTime() - known.readNanos() >= TRUSTED.toNanos()) {
             throw new CodedException(ErrorCode.STORAGE_UNAVAILABLE, "The list of users cannot be read. Try later.");
+        }
+        if (known.unreadable().contains(name)) {
+            throw new CodedException(
+                    ErrorCode.STORAGE_UNAVAILABLE,
+                    "The record of the user %s cannot be read. Try later. If it stays so, an operator can add the user again, or revoke them."
+                            .formatted(name));
         }
     }
 
@@ -131,7 +145,7 @@ public final class UserRegistry {
         new SecureRandom().nextBytes(secret);
         String token = user.name() + "." + HexFormat.of().formatHex(secret);
         Optional<StoredUser> old = Optional.ofNullable(copy.byName().get(user.name()));
-        write(file(user.name()), Json.write(new StoredUser(user, hash(token))));
+        users.replace(file(user.name()), Json.write(new StoredUser(user, hash(token))));
         if (old.isPresent()) {
             deleteLimits(old.get());
         }
@@ -141,20 +155,26 @@ public final class UserRegistry {
 
     /** Changes only the limits, and keeps the token. */
     public synchronized User change(String name, UnaryOperator<User> change) throws IOException {
+        refresh();
+        requireTrusted(copy, name);
         StoredUser old = existing(name);
         User user = change.apply(old.user());
         if (user.queries() != old.user().queries()) {
-            write(limitFile(old, QUERIES), Integer.toString(user.queries()));
+            limits.replace(limitFile(old, QUERIES), Integer.toString(user.queries()));
         }
         if (user.estimatedRows() != old.user().estimatedRows()) {
-            write(limitFile(old, ROWS), Long.toString(user.estimatedRows()));
+            limits.replace(limitFile(old, ROWS), Long.toString(user.estimatedRows()));
         }
         refresh();
         return user;
     }
 
+    /** A user whose file was never read is given back as one who may do nothing. */
     public synchronized User revoke(String name) throws IOException {
-        StoredUser old = existing(name);
+        refresh();
+        StoredUser old = copy.unreadable().contains(name)
+                ? copy.byName().getOrDefault(name, new StoredUser(new User(name, UserRole.ANALYST, 0, 0), ""))
+                : existing(name);
         GatewayFiles.delete(file(name), false);
         deleteLimits(old);
         refresh();
@@ -162,67 +182,48 @@ public final class UserRegistry {
     }
 
     public synchronized void refresh() throws IOException {
+        limits.retryFailed();
+        users.retryFailed();
         long startNanos = System.nanoTime();
-        Map<String, String> limits = readAll(limitsFolder);
-        Map<String, String> users = readAll(folder);
-        textsByFileName.keySet().removeIf(name -> !limits.containsKey(name) && !users.containsKey(name));
+        Map<String, Optional<String>> limitTexts = limits.read();
         var byName = new HashMap<String, StoredUser>();
-        users.forEach((name, text) -> byName.put(name, limited(Json.read(text, StoredUser.class), limits)));
-        copy = new Copy(byName, startNanos);
+        var unreadable = new HashSet<String>();
+        users.read().forEach((name, text) -> {
+            try {
+                byName.put(name, limited(Json.read(text.orElseThrow(), StoredUser.class), limitTexts));
+            } catch (RuntimeException unreadOrDamaged) {
+                unreadable.add(name);
+                Optional.ofNullable(copy.byName().get(name)).ifPresent(last -> byName.put(name, last));
+                if (!copy.unreadable().contains(name)) {
+                    LoggerFactory.getLogger(UserRegistry.class)
+                            .warn(
+                                    "The user {} is locked out, since a file of theirs in {} cannot be read",
+                                    name,
+                                    folder);
+                }
+            }
+        });
+        copy = new Copy(byName, unreadable, startNanos);
     }
 
-    private static StoredUser limited(StoredUser added, Map<String, String> limits) {
+    /** Throws if a part is missing. A limit that cannot be read must not give way to an earlier one. */
+    private static StoredUser limited(StoredUser added, Map<String, Optional<String>> limits) {
         User user = added.user();
-        String queries = limits.get(added.tokenHash() + QUERIES);
-        String rows = limits.get(added.tokenHash() + ROWS);
+        String hash = Objects.requireNonNull(added.tokenHash());
+        Function<String, Optional<String>> changed =
+                limit -> Optional.ofNullable(limits.get(hash + limit)).map(Optional::orElseThrow);
         return new StoredUser(
                 new User(
-                        user.name(),
-                        user.role(),
-                        queries == null ? user.queries() : Integer.parseInt(queries),
-                        rows == null ? user.estimatedRows() : Long.parseLong(rows)),
-                added.tokenHash());
+                        Objects.requireNonNull(user.name()),
+                        Objects.requireNonNull(user.role()),
+                        changed.apply(QUERIES).map(Integer::parseInt).orElse(user.queries()),
+                        changed.apply(ROWS).map(Long::parseLong).orElse(user.estimatedRows())),
+                hash);
     }
 
-    /** The texts of a folder's files, by their names. Only those that have changed are read again. */
-    private Map<String, String> readAll(Path parent) throws IOException {
-        var texts = new HashMap<String, String>();
-        for (FileStatus file : list(parent)) {
-            String name = file.getPath().getName();
-            StoredText known = textsByFileName.get(name);
-            if (known == null || known.modifiedMillis() != file.getModificationTime()) {
-                byte[] bytes;
-                try {
-                    bytes = GatewayFiles.read(file.getPath(), 0, MAX_FILE_BYTES);
-                } catch (FileNotFoundException justRevoked) {
-                    continue;
-                }
-                known = new StoredText(new String(bytes, StandardCharsets.UTF_8), file.getModificationTime());
-                textsByFileName.put(name, known);
-            }
-            texts.put(name, known.text());
-        }
-        return texts;
-    }
-
-    private static FileStatus[] list(Path parent) throws IOException {
-        try {
-            return GatewayFiles.list(parent, file -> !file.getName().startsWith("."));
-        } catch (FileNotFoundException noneYet) {
-            return new FileStatus[0];
-        }
-    }
-
-    private StoredUser existing(String name) throws IOException {
-        refresh();
+    private StoredUser existing(String name) {
         return Optional.ofNullable(copy.byName().get(name))
                 .orElseThrow(() -> new CodedException(ErrorCode.BAD_OPTION, "There is no user '" + name + "'."));
-    }
-
-    private void write(Path file, String text) throws IOException {
-        GatewayFiles.replace(file, text);
-        // Two writes in one millisecond look alike in a listing.
-        textsByFileName.remove(file.getName());
     }
 
     private Path limitFile(StoredUser entry, String limit) {

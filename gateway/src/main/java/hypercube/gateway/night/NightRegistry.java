@@ -125,12 +125,11 @@ public final class NightRegistry {
 
     /** The night that runs in this place, or that is about to be taken over. */
     public Optional<RunningNight> find(String place) throws IOException, InterruptedException {
-        for (NightSubmission night :
-                stored.isPresent() ? stored.get().allExcept(places()) : List.<NightSubmission>of()) {
+        for (NightSubmission night : stored.isPresent() && !places().contains(place)
+                ? stored.get().allIn(place)
+                : List.<NightSubmission>of()) {
             // A deposed gateway may end the night instead, and then no takeover comes.
-            for (int seconds = 0;
-                    night.place().equals(place) && unfinishedLogOf(night).isPresent();
-                    seconds++) {
+            for (int seconds = 0; unfinishedLogOf(night).isPresent(); seconds++) {
                 if (seconds == LONGEST_ENDING.toSeconds()) {
                     throw new CodedException(
                             ErrorCode.LIMIT_REACHED,

@@ -3,14 +3,15 @@ package hypercube.gateway.access;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -20,10 +21,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways change one user at once. */
 class UserRegistryTest {
     private static SparkSession spark;
+
+    @TempDir
+    Path folder;
 
     private UserRegistry here;
     private UserRegistry there;
@@ -41,7 +47,7 @@ class UserRegistryTest {
     }
 
     @BeforeEach
-    void addAnn(@TempDir Path folder) throws IOException {
+    void addAnn() throws IOException {
         var users = new org.apache.hadoop.fs.Path(folder.toUri());
         here = new UserRegistry(users, "secret");
         there = new UserRegistry(users, "secret");
@@ -64,14 +70,48 @@ class UserRegistryTest {
         assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("admin", "old"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{", "", "null", "{}", "{\"user\": {}, \"tokenHash\": \"\"}"})
+    void aDamagedFileLocksOutOnlyItsUserUntilItIsReplacedOrRemoved(String text) throws IOException {
+        Files.writeString(folder.resolve("cy"), text);
+        Files.writeString(folder.resolve("di"), text);
+        there.refresh();
+        assertEquals(ann(4, 100), there.authenticate(token));
+        assertEquals(ErrorCode.STORAGE_UNAVAILABLE, refusalOf("cy", "cy.secret"));
+
+        var cy = new User("cy", UserRole.ANALYST, 1, 1);
+        assertEquals(cy, there.authenticate(there.add(cy)));
+        there.revoke("di");
+        assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("di", "di.secret"));
+    }
+
+    /** Its checksum fails the read, as a block without a copy does. A night whose user looked revoked would be ended. */
     @Test
-    @KnownIssue(name = "unreadable-user-locks-out-all", failsWith = "One user's file")
-    void aDamagedFileLocksOutOnlyItsUser(@TempDir Path folder) throws IOException {
-        var users = new UserRegistry(new org.apache.hadoop.fs.Path(folder.toUri()), "secret");
-        String own = users.add(ann(4, 100));
-        Files.writeString(folder.resolve("cy"), "{");
-        assertDoesNotThrow(users::refresh, "One user's file");
-        assertEquals(ann(4, 100), users.authenticate(own));
+    void aUserWhoseFileIsAwayForAWhileKeepsTheirWork() throws IOException {
+        there.refresh();
+        Path file = folder.resolve("ann");
+        String whole = Files.readString(file);
+        var changed = FileTime.fromMillis(Files.getLastModifiedTime(file).toMillis() + 5000);
+        Files.setLastModifiedTime(Files.writeString(file, whole.replace("100", "999")), changed);
+        there.refresh();
+        assertEquals(
+                ErrorCode.STORAGE_UNAVAILABLE,
+                assertThrows(CodedException.class, () -> there.authenticate(token))
+                        .code());
+        assertTrue(there.stillHas("ann", RequestToken.of(token)));
+
+        Files.setLastModifiedTime(Files.writeString(file, whole), changed);
+        there.refresh();
+        assertEquals(ann(4, 100), there.authenticate(token));
+    }
+
+    @Test
+    void aLimitThatCannotBeReadIsNotLifted() throws IOException {
+        Files.writeString(
+                Files.createDirectory(folder.resolve(".limits")).resolve(UserRegistry.hash(token) + ".rows"), "");
+        there.refresh();
+        assertEquals(ErrorCode.STORAGE_UNAVAILABLE, refusalOf("ann", token));
+        assertThrows(CodedException.class, () -> there.change("ann", old -> ann(1, 1)));
     }
 
     private ErrorCode refusalOf(String user, String storedToken) {
