@@ -14,7 +14,6 @@ from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
-from known_issue import known_issue
 
 HEAP_MB, RESULT_MB = 600, 100
 
@@ -114,16 +113,36 @@ def test_rows_that_were_sent_but_never_confirmed_can_be_fetched_again(small_gate
     assert [reply.response_id for reply in replies] == sent[1:]
 
 
-@pytest.mark.timeout(300)
-@known_issue("long-show-crashes-gateway", fails_with="the gateway no longer answers")
-def test_showing_more_rows_than_the_heap_holds_leaves_the_gateway_running(small_gateway: Gateway) -> None:
+WIDE = f"SELECT id, lpad(id, 1000, repeat('0', 1000)) AS text FROM range(0, {2000 * HEAP_MB}, 1, %d)"
+MANY = 1000 * HEAP_MB
+ONE_LONG_CELL = "SELECT repeat('x', if(id = 0, 100000, 1)) FROM range(20000)"
+GATHERINGS = {
+    "show": lambda spark: spark.sql(WIDE % 30).show(MANY),
+    "show of large partitions": lambda spark: spark.sql(WIDE % 4).show(MANY),
+    "show without a cut": lambda spark: spark.sql(WIDE % 30).show(MANY // 6, truncate=False),
+    "show of all rows": lambda spark: spark.sql(WIDE % 30).show(3 * MANY),
+    "show in order": lambda spark: spark.sql(WIDE % 30).orderBy("text").show(MANY),
+    "show of a grouping": lambda spark: spark.sql(WIDE % 30).distinct().show(MANY),
+    "show of short rows": lambda spark: spark.range(10 * MANY).show(8 * MANY),
+    "padding": lambda spark: spark.sql(ONE_LONG_CELL).show(20000, truncate=False),
+    "take": lambda spark: spark.sql(WIDE % 30).take(MANY),
+    "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY),
+    "procedure": lambda spark: spark.sql("CALL show(:sql, 100000)", {"sql": WIDE % 30}).collect(),
+}
+
+
+@pytest.mark.timeout(600)
+def test_gathering_more_rows_than_the_heap_holds_is_refused(small_gateway: Gateway) -> None:
     spark = small_gateway.connect()
     spark.client.set_retry_policies([])
-    rows = HEAP_MB * 1000
-    result = spark.sql(f"SELECT lpad(id, 1000, repeat('0', 1000)) FROM range(0, {2 * rows}, 1, 30)")
-    with contextlib.suppress(SparkConnectGrpcException):
-        result.show(rows)
-    answer = None
-    with contextlib.suppress(SparkConnectGrpcException):
-        answer = spark.sql("SELECT 1").first()
+    for way, gather in GATHERINGS.items():
+        with pytest.raises(SparkConnectGrpcException) as refusal:
+            gather(spark)
+        assert "LIMIT_REACHED" in str(refusal.value), way
+    assert [row.id for row in spark.sql(WIDE % 30).take(50_000)] == list(range(50_000))
+    assert [row.id for row in spark.range(0, 100, 1, 30).tail(41)] == list(range(59, 100))
+    assert [row.id for row in spark.range(0, 100, 1, 30).offset(7).take(41)] == list(range(7, 48))
+    assert [row.id for row in spark.range(0, 5, 1, 30).tail(41)] == list(range(5))
+    assert spark.sql(WIDE % 30)._show_string(10_000, truncate=False).count("\n") == 10_004
+    answer = spark.sql("SELECT 1").first()
     assert answer == (1,), "the gateway no longer answers"

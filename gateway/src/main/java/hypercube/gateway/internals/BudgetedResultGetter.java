@@ -1,6 +1,7 @@
 package hypercube.gateway.internals;
 
 import hypercube.core.error.CodedException;
+import hypercube.spark.limits.GatherBudget;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -60,10 +61,12 @@ final class BudgetedResultGetter extends TaskResultGetter {
             super.enqueueSuccessfulTask(tasks, taskId, reply);
             return;
         }
-        int partition = tasks.taskInfos().apply(taskId).partitionId();
+        var partition = new ResponseBuffer.Partition(
+                tasks.stageId(), tasks.taskInfos().apply(taskId).partitionId());
+        int heapPerByte = Integer.parseInt(tasks.taskSet().properties().getProperty(GatherBudget.JobProperty(), "1"));
         getTaskResultExecutor().execute(() -> {
             Rows rows = rowsIn(reply);
-            if (buffer.get().expect(partition, Math.max(0, rows.bytes() - WRAPPING_BYTES))) {
+            if (buffer.get().expect(partition, heapPerByte * Math.max(0, rows.bytes() - WRAPPING_BYTES))) {
                 super.enqueueSuccessfulTask(tasks, taskId, reply);
                 return;
             }
@@ -98,6 +101,9 @@ final class BudgetedResultGetter extends TaskResultGetter {
 
     /** A query's other jobs, such as those of broadcasts, have its tags too. */
     private boolean makesRowsForAClient(TaskSet tasks) {
+        if (tasks.properties() != null && tasks.properties().containsKey(GatherBudget.JobProperty())) {
+            return tasks.shuffleId().isEmpty();
+        }
         try {
             return scheduler
                     .dagScheduler()

@@ -1,5 +1,6 @@
 package hypercube.gateway.internals;
 
+import hypercube.spark.limits.GatherBudget;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -30,7 +31,10 @@ public final class CollectJob {
         var execution = query.queryExecution();
         return SQLExecution.withNewExecutionId(execution, Option.apply("hypercube"), () -> {
             RDD<InternalRow> rows = execution.toRdd();
-            Object[] replies = (Object[]) rows.context().runJob(rows, new Closure(task), ClassTag$.MODULE$.Object());
+            Object[] replies = (Object[]) GatherBudget.marking(
+                    rows.context(),
+                    1,
+                    () -> rows.context().runJob(rows, new Closure(task), ClassTag$.MODULE$.Object()));
             return (List<T>) List.of(replies);
         });
     }

@@ -3,6 +3,7 @@ package hypercube.gateway.internals;
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.spark.limits.GatherBudget;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,12 @@ public final class ConnectExecution {
     /** Whether {@link #limitUnreadRows} has been called for the request. */
     public static boolean limitsUnreadRows(ExecutePlanRequest execution) {
         return holderOf(execution).filter(ResponseBuffer::isInstalledIn).isPresent();
+    }
+
+    /** That of the execution which this thread works for, once {@link #limitUnreadRows} has been called for it. */
+    public static Optional<GatherBudget> gatherBudget(SparkContext spark) {
+        return ResponseBuffer.ofJob(CollectionConverters.asJava(spark.getJobTags()))
+                .map(buffer -> buffer::admitGathered);
     }
 
     private static Optional<ExecuteHolder> holderOf(ExecutePlanRequest execution) {

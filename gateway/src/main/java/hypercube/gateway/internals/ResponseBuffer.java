@@ -5,20 +5,24 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.UnreadResultBudget.Unread;
 import java.lang.reflect.Field;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connect.execution.CachedStreamResponse;
 import org.apache.spark.sql.connect.execution.ExecuteResponseObserver;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.apache.spark.sql.types.StructType;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -36,6 +40,8 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
 
     private static final int COPIES_TO_UNPACK = 2;
 
+    record Partition(int stage, int index) {}
+
     private final Map<Long, CachedStreamResponse<ExecutePlanResponse>> responses = new HashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final ExecuteHolder holder;
@@ -43,7 +49,7 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     private final Thread producer = Thread.currentThread();
 
     // Guarded by BUDGET. A partition is arriving from when its size is known until it has become responses.
-    private final BitSet expectedPartitions = new BitSet();
+    private final Set<Partition> expectedPartitions = new HashSet<>();
     private long arrivingBytes;
     private long largestPartitionBytes;
     private boolean isRefused;
@@ -70,7 +76,7 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
         }
     }
 
-    static Optional<ResponseBuffer> ofJob(List<String> tags) {
+    static Optional<ResponseBuffer> ofJob(Collection<String> tags) {
         return all().filter(buffer -> tags.contains(buffer.holder.jobTag())).findAny();
     }
 
@@ -105,15 +111,27 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     }
 
     /** Counts a partition that is about to be fetched, and tells whether it fits. It needs no lock of Spark's. */
-    boolean expect(int partition, long bytes) {
+    boolean expect(Partition partition, long bytes) {
         synchronized (BUDGET) {
-            if (!expectedPartitions.get(partition)) {
-                expectedPartitions.set(partition);
+            if (expectedPartitions.add(partition)) {
                 arrivingBytes += bytes;
                 largestPartitionBytes = Math.max(largestPartitionBytes, bytes);
             }
             return fits();
         }
+    }
+
+    /** Counts what it takes to answer with rows that have all arrived, and fails the execution if that does not fit. */
+    void admitGathered(Iterable<InternalRow> rows, StructType schema) {
+        long bytes = AnswerSize.of(holder.request().getPlan().getRoot(), rows, schema);
+        synchronized (BUDGET) {
+            arrivingBytes += bytes;
+            largestPartitionBytes = 0;
+            if (fits()) {
+                return;
+            }
+        }
+        throw refuse();
     }
 
     /** Counts a batch of a partition that has arrived, and tells whether it fits. */

@@ -4,6 +4,7 @@ import hypercube.core.error.CodedException;
 import hypercube.gateway.GatewayExitCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.internals.WebTab;
 import hypercube.gateway.leadership.Election;
 import hypercube.gateway.leadership.Leadership;
@@ -14,6 +15,7 @@ import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.sql.GatewayNights;
 import hypercube.gateway.watchdog.Watchdog;
+import hypercube.spark.limits.BudgetGatheredRows;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
 import java.nio.file.Files;
@@ -62,6 +64,8 @@ public final class GatewayServer {
                     extensions.injectPlanNormalizationRule(
                             session -> new PlainQueryInterceptor((SparkSession) session));
                     extensions.injectHintResolutionRule(session -> new RequestPlanningLimit(session.sparkContext()));
+                    extensions.injectColumnar(session ->
+                            new BudgetGatheredRows(() -> ConnectExecution.gatherBudget(session.sparkContext())));
                     if (adminToken.isPresent()) {
                         SecuritySettings.guardPlans(extensions);
                     }

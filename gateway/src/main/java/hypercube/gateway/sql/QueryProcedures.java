@@ -11,6 +11,7 @@ import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
+import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.night.Provenance;
 import hypercube.gateway.page.NetworkPage;
 import hypercube.gateway.query.QueryLifecycle;
@@ -25,6 +26,7 @@ import hypercube.gateway.result.ResultPublisher;
 import hypercube.gateway.result.RingNetwork;
 import hypercube.spark.Hypercube;
 import hypercube.spark.query.ExpectedQuery;
+import hypercube.spark.limits.GatherBudget;
 import hypercube.spark.runtime.scope.PlanningLimit;
 import hypercube.store.catalog.ReplacedTables;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -262,7 +265,14 @@ final class QueryProcedures {
     private static ResultPreview preview(QueryLifecycle run, Dataset<Row> query, int maxRows)
             throws InterruptedException {
         run.admit();
+        Optional<GatherBudget> budget = Optional.empty();
+        if (ConnectExecution.ownsThisThread()) {
+            SparkContext spark = query.sparkSession().sparkContext();
+            ConnectExecution.ofThisThread(spark).limitUnreadRows();
+            budget = ConnectExecution.gatherBudget(spark);
+        }
         ResultPreview preview = ResultPreview.of(query, maxRows);
+        budget.ifPresent(room -> room.admit(preview.first(), query.schema()));
         run.query().note("result_rows", preview.rows());
         return preview;
     }

@@ -1,0 +1,145 @@
+package hypercube.spark.limits
+
+import java.util.Optional
+import java.util.function.Supplier
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import hypercube.spark.runtime.codegen.PackedRows
+import hypercube.spark.exec.GatherFirstRowsExec
+import org.apache.spark.{SparkContext, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
+import org.apache.spark.sql.catalyst.plans.physical.Partitioning
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange.Exchange
+import org.apache.spark.sql.types.StructType
+
+/** A driver's room for the rows of one request, which it gathers whole before it answers. */
+trait GatherBudget {
+
+  /** Throws if there is no room to unpack these rows and to answer with them. They are all `UnsafeRow`s. */
+  def admit(rows: java.lang.Iterable[InternalRow], schema: StructType): Unit
+}
+
+object GatherBudget {
+
+  /** The local property of a job whose results are gathered. It says how many bytes of heap each byte of them takes. */
+  val JobProperty: String = "hypercube.gathers"
+
+  def marking[T](context: SparkContext, heapPerByte: Int)(job: Supplier[T]): T = {
+    context.setLocalProperty(JobProperty, heapPerByte.toString)
+    try job.get
+    finally context.setLocalProperty(JobProperty, null)
+  }
+}
+
+/**
+ * Puts a [[GatherExec]] where a plan's rows are gathered on the driver: under a last LIMIT or tail, and over the rows of a
+ * DataFrame's `show`.
+ *
+ * @param budget that of the request which the calling thread works for, if it has one
+ */
+final class BudgetGatheredRows(budget: Supplier[Optional[GatherBudget]]) extends ColumnarRule {
+  override def postColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
+    override def apply(plan: SparkPlan): SparkPlan =
+      if (isGathered(plan)) budget.get.toScala.fold(plan)(gatheredWithin(_, plan)) else plan
+  }
+
+  /** Spark drops the LIMIT of a `show` if the query cannot have more rows. */
+  private def isGathered(root: SparkPlan): Boolean = root match {
+    case _: CollectLimitExec | _: CollectTailExec | _: TakeOrderedAndProjectExec => true
+    case _: Exchange => false
+    case _ => root.output.nonEmpty && root.output.forall(_.name.startsWith("toprettystring("))
+  }
+
+  /** A leaf has its rows on the driver already, or has a plan of its own, which comes here by itself. */
+  private def gatheredWithin(own: GatherBudget, plan: SparkPlan): SparkPlan = plan match {
+    case _: CollectLimitExec | _: CollectTailExec | _: GatherFirstRowsExec => plan.mapChildren(gatheredWithin(own, _))
+    case _: LocalTableScanExec | _: CommandResultExec | _: GatherExec => plan
+    case leaf: LeafExecNode if leaf.innerChildren.nonEmpty || leaf.isInstanceOf[adaptive.AdaptiveSparkPlanExec] => leaf
+    case _ => GatherExec(own, plan)
+  }
+}
+
+/**
+ * Gathers its child's rows on the driver, within a budget. Spark's own tasks would compress them, and so the size of a
+ * task's result would say nothing of the heap that it takes.
+ */
+private final case class GatherExec(@transient budget: GatherBudget, child: SparkPlan) extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def outputPartitioning: Partitioning = child.outputPartitioning
+
+  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
+
+  override protected def stringArgs: Iterator[Any] = Iterator.empty
+
+  override protected def doExecute(): RDD[InternalRow] = child.execute()
+
+  override def executeCollect(): Array[InternalRow] = child match {
+    case top: TakeOrderedAndProjectExec =>
+      // This runs the jobs below it, whose results are not gathered.
+      top.child.execute()
+      val rows = GatherBudget.marking(sparkContext, GatherExec.HeapPerByteOfRowObjects)(() => top.executeCollect())
+      admitted(() => rows.iterator)
+    case _ =>
+      val packs = gather(Int.MaxValue, fromTheEnd = false, firstPartitions = Int.MaxValue)
+      admitted(() => packs.iterator.flatMap(_.rows))
+  }
+
+  override def executeTake(count: Int): Array[InternalRow] = {
+    val packs = gather(count, fromTheEnd = false, conf.limitInitialNumPartitions)
+    admitted(() => packs.iterator.flatMap(_.rows).take(count))
+  }
+
+  override def executeTail(count: Int): Array[InternalRow] = {
+    val packs = gather(count, fromTheEnd = true, conf.limitInitialNumPartitions)
+    admitted(() => packs.iterator.flatMap(_.rows).drop(packs.map(_.count).sum - count))
+  }
+
+  override protected def withNewChildInternal(other: SparkPlan): SparkPlan = copy(child = other)
+
+  private def admitted(rows: () => Iterator[InternalRow]): Array[InternalRow] = {
+    budget.admit(() => rows().asJava, schema)
+    rows().toArray
+  }
+
+  /** Reads ever more partitions at once, until it has `count` rows or more. They are in the child's order. */
+  private def gather(count: Int, fromTheEnd: Boolean, firstPartitions: Int): Seq[PackedRows] = {
+    val rows = child.execute()
+    val byPartition = mutable.TreeMap.empty[Int, Array[PackedRows]]
+    var unread: Seq[Int] = if (fromTheEnd) rows.partitions.indices.reverse else rows.partitions.indices
+    var missing = count.toLong
+    while (missing > 0 && unread.nonEmpty) {
+      val (next, later) = unread.splitAt(firstPartitions.max(byPartition.size * conf.limitScaleUpFactor.max(2)))
+      val task = new GatherExec.PackRows(schema, missing.toInt, fromTheEnd)
+      val results = GatherBudget.marking(sparkContext, 1)(() => sparkContext.runJob(rows, task, next))
+      byPartition ++= next.zip(results)
+      missing -= results.iterator.flatten.map(_.count.toLong).sum
+      unread = later
+    }
+    byPartition.values.flatten.toSeq
+  }
+}
+
+private object GatherExec {
+  private val HeapPerByteOfRowObjects = 3
+
+  private final class PackRows(schema: StructType, count: Int, fromTheEnd: Boolean)
+      extends ((TaskContext, Iterator[InternalRow]) => Array[PackedRows])
+      with Serializable {
+    override def apply(task: TaskContext, rows: Iterator[InternalRow]): Array[PackedRows] =
+      PackedRows.all(if (fromTheEnd) lastOf(rows) else rows.take(count), schema).toArray
+
+    private def lastOf(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
+      val last = mutable.Queue.empty[InternalRow]
+      for (row <- rows) if (last.enqueue(row.copy()).size > count) last.dequeue()
+      last.iterator
+    }
+  }
+}
