@@ -21,7 +21,7 @@ import hypercube.spark.query.{
   QueryWeight
 }
 import hypercube.spark.runtime.{DriverLivenessProbes, DriverRuntime, HypercubeSettings}
-import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle}
+import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle, SessionLocal}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.hypercube.{PlanInternals, SchedulerProbes}
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
@@ -62,8 +62,8 @@ object Hypercube {
    */
   def expectMore(session: classic.SparkSession, more: Boolean): Unit = QueryReducer.expectMore(session, more)
 
-  /** Forgets the queries that the session has expected. Their layout stays, for any query that it serves. */
-  def endBatch(session: classic.SparkSession): Unit = QueryReducer.endBatch(session)
+  /** Forgets the session's batch and its latest reports. A layout stays, for any query that it serves. */
+  def release(session: SparkSession): Unit = SessionLocal.clear(session)
 
   /**
    * Uses the idle executors to prepare for the layout of the queries that have been expected so far. It runs small jobs, and moves

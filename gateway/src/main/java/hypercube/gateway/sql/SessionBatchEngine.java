@@ -257,9 +257,7 @@ final class SessionBatchEngine implements BatchEngine {
     @Override
     public void close() {
         CheckedQueries.dropAllOf(session);
-        if (!session.sparkContext().isStopped()) {
-            Hypercube.endBatch(session);
-        }
+        Hypercube.release(session);
     }
 
     private boolean isOff(String setting) {

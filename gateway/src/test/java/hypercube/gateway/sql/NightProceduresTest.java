@@ -416,7 +416,8 @@ class NightProceduresTest {
             freed.add(new WeakReference<>(made));
             return made;
         };
-        var summary = new NightRegistry(Duration.ofDays(1)).submit(night, engine, 1).attend("");
+        var summary =
+                new NightRegistry(Duration.ofDays(1)).submit(night, engine, 1).attend("");
         assertEquals(2, Json.tree(summary).get("complete").asInt());
         for (int collections = 0; !freed.get(0).refersTo(null); collections++) {
             assertTrue(collections < 100, "The night is still reachable");

@@ -60,8 +60,6 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
 
   def batchOf(session: SparkSession): Option[Batch] = batches.get(session)
 
-  def endBatch(session: SparkSession): Unit = batches.remove(session)
-
   def expect(session: SparkSession, join: ScanGraph, hasPriority: Boolean): Unit =
     batches.getOrElseUpdate(session, new Batch(hasPriority)).expect(join)
 

@@ -359,8 +359,6 @@ private[spark] object QueryReducer {
   def expectMore(session: SparkSession, more: Boolean): Unit =
     LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectMore(more))
 
-  def endBatch(session: SparkSession): Unit = LayoutCache.of(session.sparkContext).endBatch(session)
-
   /** One for the query, and one for each subquery and stage, where a scan can thin another. */
   private[spark] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] = {
     val visited = mutable.Set.empty[SharedSubplan]

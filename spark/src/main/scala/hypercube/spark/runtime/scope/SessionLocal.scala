@@ -12,6 +12,8 @@ import org.apache.spark.sql.execution.ColumnarRule
  * A new or cloned session starts without a value, and a session without the extension keeps none.
  */
 private[spark] final class SessionLocal[T] {
+  import SessionLocal.valuesOf
+
   def get(session: SparkSession): Option[T] = valuesOf(session).get(this).map(_.asInstanceOf[T])
 
   def getOrElseUpdate(session: SparkSession, initial: => T): T =
@@ -19,15 +21,15 @@ private[spark] final class SessionLocal[T] {
 
   def set(session: SparkSession, value: T): Unit = valuesOf(session).update(this, value)
 
-  def remove(session: SparkSession): Unit = valuesOf(session).subtractOne(this)
-
-  private def valuesOf(session: SparkSession): TrieMap[SessionLocal[_], Any] =
-    session.sessionState.columnarRules
-      .collectFirst { case own: SessionLocal.Values => own.byVariable }
-      .getOrElse(TrieMap.empty)
 }
 
 private[spark] object SessionLocal {
+
+  /** For a session that has done its work. A thread that was started for it may keep it for as long as the thread lives. */
+  def clear(session: SparkSession): Unit = valuesOf(session).clear()
+
+  private def valuesOf(session: SparkSession): TrieMap[SessionLocal[_], Any] =
+    session.sessionState.columnarRules.collectFirst { case own: Values => own.byVariable }.getOrElse(TrieMap.empty)
 
   /** Spark has no place for an extension's state. But it makes a session's rules once, so this is a rule that does nothing. */
   final class Values extends ColumnarRule {
