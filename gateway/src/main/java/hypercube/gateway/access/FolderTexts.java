@@ -34,17 +34,16 @@ final class FolderTexts {
         var texts = new HashMap<String, Optional<String>>();
         for (FileStatus file : list()) {
             String name = file.getPath().getName();
-            Optional.ofNullable(readings.get(name))
-                    .filter(known -> known.file().getModificationTime() == file.getModificationTime())
-                    .or(() -> readAgain(file))
-                    .ifPresent(reading -> texts.put(name, reading.text()));
+            Reading known = readings.get(name);
+            boolean isCurrent = known != null && known.file().getModificationTime() == file.getModificationTime();
+            (isCurrent ? Optional.of(known) : readAgain(file)).ifPresent(reading -> texts.put(name, reading.text()));
         }
         readings.keySet().retainAll(texts.keySet());
         return texts;
     }
 
     /** HDFS takes many seconds to give up on a file. So the files take turns, and this stops at the first that fails again. */
-    void retryFailed() {
+    void retryFailed() throws IOException {
         for (Reading last : List.copyOf(readings.values())) {
             if (last.text().isEmpty()
                     && readAgain(last.file())
@@ -62,15 +61,17 @@ final class FolderTexts {
     }
 
     /** Empty if the file has just been removed. */
-    private Optional<Reading> readAgain(FileStatus file) {
+    private Optional<Reading> readAgain(FileStatus file) throws IOException {
         Reading last = readings.remove(file.getPath().getName());
         Optional<String> text = Optional.empty();
         try {
             text = Optional.of(
                     new String(GatewayFiles.read(file.getPath(), 0, MAX_FILE_BYTES), StandardCharsets.UTF_8));
-        } catch (FileNotFoundException removed) {
-            return Optional.empty();
         } catch (IOException unreadable) {
+            // Java gives the same exception for a local file that it may not open.
+            if (unreadable instanceof FileNotFoundException && !GatewayFiles.exists(file.getPath())) {
+                return Optional.empty();
+            }
             if (last == null || last.text().isPresent()) {
                 LoggerFactory.getLogger(FolderTexts.class)
                         .warn("{} cannot be read: {}", file.getPath(), unreadable.toString());

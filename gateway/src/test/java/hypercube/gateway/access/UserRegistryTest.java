@@ -85,21 +85,24 @@ class UserRegistryTest {
         assertEquals(ErrorCode.BAD_CREDENTIALS, refusalOf("di", "di.secret"));
     }
 
-    /** Its checksum fails the read, as a block without a copy does. A night whose user looked revoked would be ended. */
+    /** A folder in its place fails the read, as a block without a copy does. A user who looked revoked would lose their night. */
     @Test
     void aUserWhoseFileIsAwayForAWhileKeepsTheirWork() throws IOException {
         there.refresh();
         Path file = folder.resolve("ann");
         String whole = Files.readString(file);
         var changed = FileTime.fromMillis(Files.getLastModifiedTime(file).toMillis() + 5000);
-        Files.setLastModifiedTime(Files.writeString(file, whole.replace("100", "999")), changed);
+        Files.delete(file);
+        Files.setLastModifiedTime(Files.createDirectory(file), changed);
         there.refresh();
+        assertEquals(ErrorCode.STORAGE_UNAVAILABLE, refusalOf("ann", token));
         assertEquals(
                 ErrorCode.STORAGE_UNAVAILABLE,
                 assertThrows(CodedException.class, () -> there.authenticate(token))
                         .code());
         assertTrue(there.stillHas("ann", RequestToken.of(token)));
 
+        Files.delete(file);
         Files.setLastModifiedTime(Files.writeString(file, whole), changed);
         there.refresh();
         assertEquals(ann(4, 100), there.authenticate(token));
