@@ -118,7 +118,7 @@ MANY = 1000 * HEAP_MB
 ONE_LONG_CELL = "SELECT repeat('x', if(id = 0, 100000, 1)) FROM range(20000)"
 GATHERINGS = {
     "show": lambda spark: spark.sql(WIDE % 30).show(MANY),
-    "show of large partitions": lambda spark: spark.sql(WIDE % 4).show(MANY),
+    "show of unordered rows": lambda spark: spark.sql(WIDE % 30).repartition(12).show(MANY),
     "show without a cut": lambda spark: spark.sql(WIDE % 30).show(MANY // 6, truncate=False),
     "show of all rows": lambda spark: spark.sql(WIDE % 30).show(3 * MANY),
     "show in order": lambda spark: spark.sql(WIDE % 30).orderBy("text").show(MANY),

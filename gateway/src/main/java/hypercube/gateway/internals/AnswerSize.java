@@ -25,12 +25,16 @@ final class AnswerSize {
 
     private AnswerSize() {}
 
+    static boolean isTable(Relation asked) {
+        return asked.hasShowString() || asked.hasHtmlString();
+    }
+
     /** @param asked the root of the request's plan, which is empty for a command */
     static long of(Relation asked, Iterable<InternalRow> rows, StructType schema) {
         long count = 0;
         long bytes = 0;
         var widths = new long[schema.size()];
-        boolean isTable = asked.hasShowString() || asked.hasHtmlString();
+        boolean isTable = isTable(asked);
         for (InternalRow row : rows) {
             count++;
             bytes += ((UnsafeRow) row).getSizeInBytes();

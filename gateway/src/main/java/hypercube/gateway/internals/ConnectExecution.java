@@ -77,7 +77,7 @@ public final class ConnectExecution {
     /** That of the execution which this thread works for, once {@link #limitUnreadRows} has been called for it. */
     public static Optional<GatherBudget> gatherBudget(SparkContext spark) {
         return ResponseBuffer.ofJob(CollectionConverters.asJava(spark.getJobTags()))
-                .map(buffer -> buffer::admitGathered);
+                .map(GatherBudget.class::cast);
     }
 
     private static Optional<ExecuteHolder> holderOf(ExecutePlanRequest execution) {

@@ -1,5 +1,6 @@
 package hypercube.gateway.internals;
 
+import hypercube.spark.limits.GatherBudget;
 import com.google.common.collect.ForwardingMap;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
@@ -30,7 +31,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * Spark's own map, which has no bound, and fails the execution whose rows would pass the {@link UnreadResultBudget}.
  * Spark calls it under the execution's response lock.
  */
-final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<ExecutePlanResponse>> {
+final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<ExecutePlanResponse>> implements GatherBudget {
     private static final Field RESPONSES = FieldUtils.getField(ExecuteResponseObserver.class, "responses", true);
     private static final UnreadResultBudget BUDGET =
             new UnreadResultBudget(Runtime.getRuntime().maxMemory());
@@ -122,7 +123,8 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     }
 
     /** Counts what it takes to answer with rows that have all arrived, and fails the execution if that does not fit. */
-    void admitGathered(Iterable<InternalRow> rows, StructType schema) {
+    @Override
+    public void admit(Iterable<InternalRow> rows, StructType schema) {
         long bytes = AnswerSize.of(holder.request().getPlan().getRoot(), rows, schema);
         synchronized (BUDGET) {
             arrivingBytes += bytes;
@@ -132,6 +134,11 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
             }
         }
         throw refuse();
+    }
+
+    @Override
+    public boolean isForATable() {
+        return AnswerSize.isTable(holder.request().getPlan().getRoot());
     }
 
     /** Counts a batch of a partition that has arrived, and tells whether it fits. */
@@ -162,7 +169,8 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
     }
 
     /** The client gets the rows that are already on their way, and then the error. A result that is complete stays whole. */
-    CodedException refuse() {
+    @Override
+    public CodedException refuse() {
         var why = new CodedException(
                 ErrorCode.LIMIT_REACHED,
                 ("The gateway has no room for more unread rows: all clients share a part of a heap of %,d bytes."

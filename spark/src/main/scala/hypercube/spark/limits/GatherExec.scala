@@ -17,13 +17,19 @@ import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.Exchange
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{StringType, StructType}
 
 /** A driver's room for the rows of one request, which it gathers whole before it answers. */
 trait GatherBudget {
 
   /** Throws if there is no room to unpack these rows and to answer with them. They are all `UnsafeRow`s. */
   def admit(rows: java.lang.Iterable[InternalRow], schema: StructType): Unit
+
+  /** Fails the request for want of room, and gives what to throw. */
+  def refuse(): RuntimeException
+
+  /** Whether the request is for a table in text, as from a DataFrame's `show`. */
+  def isForATable: Boolean
 }
 
 object GatherBudget {
@@ -46,16 +52,18 @@ object GatherBudget {
  */
 final class BudgetGatheredRows(budget: Supplier[Optional[GatherBudget]]) extends ColumnarRule {
   override def postColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
-    override def apply(plan: SparkPlan): SparkPlan =
-      if (isGathered(plan)) budget.get.toScala.fold(plan)(gatheredWithin(_, plan)) else plan
+    override def apply(plan: SparkPlan): SparkPlan = plan match {
+      case _: CollectLimitExec | _: CollectTailExec | _: TakeOrderedAndProjectExec =>
+        budget.get.toScala.fold(plan)(gatheredWithin(_, plan))
+      // Spark drops the LIMIT of a `show` if the query cannot have more rows.
+      case _ if mayBeShown(plan) => budget.get.toScala.filter(_.isForATable).fold(plan)(gatheredWithin(_, plan))
+      case _ => plan
+    }
   }
 
-  /** Spark drops the LIMIT of a `show` if the query cannot have more rows. */
-  private def isGathered(root: SparkPlan): Boolean = root match {
-    case _: CollectLimitExec | _: CollectTailExec | _: TakeOrderedAndProjectExec => true
-    case _: Exchange => false
-    case _ => root.output.nonEmpty && root.output.forall(_.name.startsWith("toprettystring("))
-  }
+  private def mayBeShown(root: SparkPlan): Boolean =
+    !root.isInstanceOf[Exchange] && !root.supportsColumnar && root.output.nonEmpty &&
+      root.output.forall(_.dataType.isInstanceOf[StringType])
 
   /** A leaf has its rows on the driver already, or has a plan of its own, which comes here by itself. */
   private def gatheredWithin(own: GatherBudget, plan: SparkPlan): SparkPlan = plan match {
@@ -118,7 +126,8 @@ private final case class GatherExec(@transient budget: GatherBudget, child: Spar
     while (missing > 0 && unread.nonEmpty) {
       val (next, later) = unread.splitAt(firstPartitions.max(byPartition.size * conf.limitScaleUpFactor.max(2)))
       val task = new GatherExec.PackRows(schema, missing.toInt, fromTheEnd)
-      val results = GatherBudget.marking(sparkContext, 1)(() => sparkContext.runJob(rows, task, next))
+      val replies = GatherBudget.marking(sparkContext, 1)(() => sparkContext.runJob(rows, task, next))
+      val results = replies.map(_.getOrElse(throw budget.refuse()))
       byPartition ++= next.zip(results)
       missing -= results.iterator.flatten.map(_.count.toLong).sum
       unread = later
@@ -129,12 +138,18 @@ private final case class GatherExec(@transient budget: GatherBudget, child: Spar
 
 private object GatherExec {
   private val HeapPerByteOfRowObjects = 3
+  private val PartsOfAnExecutorsHeap = 16
 
+  /** Gives None for rows that would endanger the executor, which copies its reply several times. */
   private final class PackRows(schema: StructType, count: Int, fromTheEnd: Boolean)
-      extends ((TaskContext, Iterator[InternalRow]) => Array[PackedRows])
+      extends ((TaskContext, Iterator[InternalRow]) => Option[Array[PackedRows]])
       with Serializable {
-    override def apply(task: TaskContext, rows: Iterator[InternalRow]): Array[PackedRows] =
-      PackedRows.all(if (fromTheEnd) lastOf(rows) else rows.take(count), schema).toArray
+    override def apply(task: TaskContext, rows: Iterator[InternalRow]): Option[Array[PackedRows]] = {
+      var room = Runtime.getRuntime.maxMemory / PartsOfAnExecutorsHeap
+      val packs = PackedRows.all(if (fromTheEnd) lastOf(rows) else rows.take(count), schema)
+      val fitting = packs.tapEach(room -= _.bytes.length).takeWhile(_ => room >= 0).toArray
+      Option.when(room >= 0)(fitting)
+    }
 
     private def lastOf(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
       val last = mutable.Queue.empty[InternalRow]
