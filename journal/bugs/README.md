@@ -83,6 +83,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The counts for an estimate made long texts for rows that a join drops](counting-repeats-text.md)
 - [`CREATE` dropped lengths and a default collation in silence](create-drops-lengths-and-collation.md)
 - [A table in `spark_catalog` was confirmed, and gone at the next command](created-table-vanishes.md)
+- [Busy analysts stopped the night](crowd-stops-night.md)
 - [Appends merged folders, and stored amounts as text](csv-appends-change-values.md)
 - [A bank's preamble was refused for its balance](csv-balance-in-preamble-refused.md)
 - [`28-01-26` and `9.` became text](csv-dashed-dates-and-bare-points.md)
@@ -177,6 +178,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One coordinator that could not start kept the cluster down](full-disk-blocks-cold-start.md)
 - [A disk that had been full left a NameNode without images](full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](full-stdout-exits-0.md)
+- [The gateway never freed a night](gateway-keeps-every-night.md)
 - [On another site's HDFS, a gateway accepted a revoked token and missed results](gateway-reads-at-deposed-namenode.md)
 - [A coordinator that was given up while it ran replaced the survivors' log](given-up-coordinator-keeps-running.md)
 - [A coordinator that had been given up stopped the cluster when it returned](given-up-coordinator-returns.md)
@@ -233,6 +235,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst's local rows could read or crash a gateway's memory](local-rows-read-memory.md)
 - [Spark rounds or loses long decimals as it negates or casts them](long-decimals-rounded.md)
 - [A long error reset a stock client's stream](long-error-looks-like-lost-gateway.md)
+- [A long `show` ran the gateway out of memory](long-show-crashes-gateway.md)
 - [A status request of more than 4 KiB got no answer](long-status-request-dropped.md)
 - [Survivors were fetched outside any budget](looked-up-rows-pass-estimate.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](lookup-raises-on-a-dropped-row.md)
@@ -253,6 +256,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join's RDD had no reserve after a typed `map`](mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](memory-that-nobody-reserved.md)
+- [A few lost executors could fail a query over a layout](mending-priced-as-a-whole-building.md)
 - [A MERGE dropped the column that it was told to add](merge-evolution-ignored.md)
 - [The migration recorded a damaged copy's checksum for good](migration-trusts-one-copy.md)
 - [A division by zero was reported as `SLACK_EXHAUSTED`](mistake-reported-as-slack.md)
