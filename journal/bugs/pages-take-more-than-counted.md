@@ -22,3 +22,10 @@ since those left up to 79% in use at scale 1 and nearly 80% at scale 24, and its
 
 With a heap of 29 GB the fix shows no gain: the heap forced 4 full collections before it, and 6 and 10 after. Regions of 4 MiB did not help there either. With them and the smaller pages the night took 474 s and forced 8, in one run.
 We have no dump of that heap.
+
+**The accounts add up to more than the heap.** This is from reading. In an embedded engine Spark manages nearly 60%. Reductions and covering queries may take about 19% beside that, and a night's checked plans 10%, which are held softly.
+The copied sides of joins are in no account at all: `BroadcastProbe` allows each table 4% of the heap, and any of the queries in flight, up to 48, may have several. Nor are those queries' plans.
+
+We could not make that sum fail. The layered night at scale 1, with query seed 43 and 32 processors, completed in 3 GB without a full collection. In 1.3 GB it completed too, with 17 full collections that left 390 to 1,048 MiB.
+A dump of a further run in 1.3 GB, taken after a collection that left over 850 MiB, had about 810 MiB, with no one culprit: about 200 under the layout, 120 in Spark's block store, 55 in tables that queries had laid out, and over 150 in plans. These are sizes along shortest paths, not retained sizes.
+Each is one run on a busy machine. Holding queries back by the heap's use was not built: at scale 24 mixed collections leave the heap nearly full of garbage, so that signal would stall a night that has room. One pool for all these accounts is the fix to try, with a dump at scale 24 first.
