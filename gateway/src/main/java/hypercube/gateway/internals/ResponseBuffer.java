@@ -1,10 +1,10 @@
 package hypercube.gateway.internals;
 
-import hypercube.spark.limits.GatherBudget;
 import com.google.common.collect.ForwardingMap;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.UnreadResultBudget.Unread;
+import hypercube.spark.limits.GatherBudget;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,7 +31,8 @@ import scala.jdk.javaapi.CollectionConverters;
  * Spark's own map, which has no bound, and fails the execution whose rows would pass the {@link UnreadResultBudget}.
  * Spark calls it under the execution's response lock.
  */
-final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<ExecutePlanResponse>> implements GatherBudget {
+final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<ExecutePlanResponse>>
+        implements GatherBudget {
     private static final Field RESPONSES = FieldUtils.getField(ExecuteResponseObserver.class, "responses", true);
     private static final UnreadResultBudget BUDGET =
             new UnreadResultBudget(Runtime.getRuntime().maxMemory());
