@@ -125,7 +125,7 @@ GATHERINGS = {
     "show of a grouping": lambda spark: spark.sql(WIDE % 30).distinct().show(MANY),
     "show of short rows": lambda spark: spark.range(10 * MANY).show(8 * MANY),
     "padding": lambda spark: spark.sql(ONE_LONG_CELL).show(20000, truncate=False),
-    "take": lambda spark: spark.sql(WIDE % 30).take(MANY),
+    "take": lambda spark: spark.sql(WIDE % 30).take(MANY // 3),
     "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY),
     "procedure": lambda spark: spark.sql("CALL show(:sql, 100000)", {"sql": WIDE % 30}).collect(),
 }

@@ -140,13 +140,17 @@ private object GatherExec {
   private val HeapPerByteOfRowObjects = 3
   private val PartsOfAnExecutorsHeap = 16
 
+  /** The collector gives an array of over half a region whole regions, and so up to twice the heap that was counted. */
+  private val PackBytes = 64 << 10
+
   /** Gives None for rows that would endanger the executor, which copies its reply several times. */
   private final class PackRows(schema: StructType, count: Int, fromTheEnd: Boolean)
       extends ((TaskContext, Iterator[InternalRow]) => Option[Array[PackedRows]])
       with Serializable {
     override def apply(task: TaskContext, rows: Iterator[InternalRow]): Option[Array[PackedRows]] = {
       var room = Runtime.getRuntime.maxMemory / PartsOfAnExecutorsHeap
-      val packs = PackedRows.all(if (fromTheEnd) lastOf(rows) else rows.take(count), schema)
+      val wanted = (if (fromTheEnd) lastOf(rows) else rows.take(count)).asJava
+      val packs = Iterator.continually(wanted).takeWhile(_.hasNext).map(PackedRows.take(_, schema, count, PackBytes))
       val fitting = packs.tapEach(room -= _.bytes.length).takeWhile(_ => room >= 0).toArray
       Option.when(room >= 0)(fitting)
     }
