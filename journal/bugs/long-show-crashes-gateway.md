@@ -18,10 +18,10 @@ so 20,000 short rows and one cell of 100 KB make 2 GB.
 before any row is unpacked. Its factors come from reading Spark's code, and were not measured.
 
 **Wrong guesses.** We looked for a `show` by its columns' names, which Spark 4.1 leaves as they were. And an ordered input puts all the rows of a LIMIT in one task, whose uncompressed reply then filled its executor. A task now gives up at 1/16 of its heap.
-Rows packed in arrays of just over 512 KiB took twice their size, since G1 gave each a region of 1 MiB. That is the likely reason why a refused `show` and the next one together still filled the test's heap.
+The test twice found no gateway after `orderBy`, which we took for a full heap, and so packed the rows in arrays smaller than half of a G1 region. But no gateway had died: for a column, PySpark asks the process's active session for a setting, and that was an earlier test's.
 
 **Cost.** These rows cross the network uncompressed, and count so against `spark.driver.maxResultSize`.
 
-**Not counted.** A `show` inside a request for a schema or a plan, which no client sends. `take` is streamed, and was counted before. It puts all its rows in one task, and 600 MB of them ran the test's executor out of heap, as any such partition would.
+**Not counted.** A `show` inside a request for a schema or a plan, which no client sends. `take` is streamed, and was counted before. It puts all its rows in one task, and 600 MB of them ran the test's executor out of heap, as any such partition would. So did a `tail` of as many, since a task keeps its last rows whatever their size, as Spark's does.
 
 **Test.** `test_slow_readers.py` gathers too much in eleven ways.

@@ -121,12 +121,12 @@ GATHERINGS = {
     "show of unordered rows": lambda spark: spark.sql(WIDE % 30).repartition(12).show(MANY),
     "show without a cut": lambda spark: spark.sql(WIDE % 30).show(MANY // 6, truncate=False),
     "show of all rows": lambda spark: spark.sql(WIDE % 30).show(3 * MANY),
-    "show in order": lambda spark: spark.sql(WIDE % 30).orderBy("text").show(MANY),
+    "show in order": lambda spark: spark.sql(WIDE % 30 + " ORDER BY text").show(MANY),
     "show of a grouping": lambda spark: spark.sql(WIDE % 30).distinct().show(MANY),
     "show of short rows": lambda spark: spark.range(10 * MANY).show(8 * MANY),
     "padding": lambda spark: spark.sql(ONE_LONG_CELL).show(20000, truncate=False),
     "take": lambda spark: spark.sql(WIDE % 30).take(MANY // 3),
-    "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY),
+    "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY // 3),
     "procedure": lambda spark: spark.sql("CALL show(:sql, 100000)", {"sql": WIDE % 30}).collect(),
 }
 
