@@ -18,6 +18,8 @@
 
 For memory we first let a night's round go first while only interactive rounds held any. Its test showed the gap: when the last of those ends, nobody holds any, and the crowd takes it all again. Now the side that did not get the last large grant goes first.
 
+Beside the same 150 sessions, in one run, the night now never went 45 s without a result.
+
 **Cost.** Without a night, interactive queries run 48 at once where they ran 64.
 
 **Test.** `SchedulerStateMachineTest`, and `SchedulerBounds` in every simulated schedule.
