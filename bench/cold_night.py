@@ -43,10 +43,23 @@ def fresh_copy(loaded: engine.Engine, shape: Shape) -> Iterator[engine.Engine]:
         if shape.machines:
             start_as_usual(system, shape)
         yield system
+    except SystemExit:
+        keep_logs(home, loaded.log.with_name(f"logs-{time.strftime('%Y%m%d-%H%M%S')}"))
+        raise
     finally:
         if shape.machines:
             system.run("cluster", "down")
         shutil.rmtree(home)
+
+
+def keep_logs(home: Path, folder: Path) -> None:
+    """Copies the daemons' and the executors' logs, since the home is about to be deleted."""
+    for log in (*home.glob("machines/*/logs/*"), *home.glob("machines/**/worker/app-*/*/std*")):
+        folder.mkdir(exist_ok=True)
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            shutil.copy(log, folder / "-".join(log.relative_to(home / "machines").parts))
+    if folder.exists():
+        print(f"The cluster's logs are in {folder}.")
 
 
 def start_as_usual(system: engine.Engine, shape: Shape) -> None:
