@@ -84,6 +84,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [One queue for all tests](test-suite.md)
+- [The race runs on a cluster](the-cluster-race.md)
 - [The time to a night's first result](the-first-result.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
 - [Errors are known by their types](typed-errors.md)

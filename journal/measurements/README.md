@@ -2,6 +2,7 @@
 
 Where the time, memory and rows went, at the commit that each entry names. [Performance](../../docs/performance.md) has the present figures.
 
+- [The first races on a cluster](cluster-baseline.md)
 - [What a pass costs on 250 machines](cost-of-a-pass.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
 - [What the bug round cost a load and two nights](cost-of-the-bug-round.md)
