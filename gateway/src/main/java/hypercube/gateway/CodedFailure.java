@@ -61,9 +61,7 @@ public record CodedFailure(ErrorCode code, String message) {
         }
         // Spark takes the reason for a cancellation only as text, so we give it the message of a coded exception.
         return hasCondition(thrown, JOB_CANCELLED)
-                ? CodedException.parse(
-                                ((SparkThrowable) thrown).getMessageParameters().getOrDefault("reason", ""))
-                        .flatMap(CodedFailure::statedBy)
+                ? CodedException.parse(parameter(thrown, "reason")).flatMap(CodedFailure::statedBy)
                 : Optional.empty();
     }
 
@@ -125,6 +123,22 @@ public record CodedFailure(ErrorCode code, String message) {
                 || AbortedJob.hasLostItsWorkers(cause)) {
             return found(ErrorCode.WORKERS_LOST, "Workers kept failing under the query: " + firstLine(cause));
         }
+        // Spark's advice, to turn ANSI mode off, does not help where a result has kept its operands' places.
+        if (hasCondition(cause, "NUMERIC_VALUE_OUT_OF_RANGE")
+                && parameter(cause, "precision").equals("38")) {
+            return found(
+                    ErrorCode.BAD_SQL,
+                    gist(cause.getMessage())
+                            .replaceFirst(
+                                    "If necessary set .* instead[.]",
+                                    "If that is the type of a result, round its operand with the most places."));
+        }
+        if (hasCondition(cause, "CANNOT_MERGE_INCOMPATIBLE_DATA_TYPE")
+                && parameter(cause, "left").contains("DECIMAL")) {
+            return found(
+                    ErrorCode.BAD_SQL,
+                    firstLine(cause) + " In a recursive WITH, cast the step to the type of the first part.");
+        }
         if (cause instanceof SparkThrowable spark && isDataError(spark)) {
             return found(ErrorCode.BAD_SQL, gist(cause.getMessage()));
         }
@@ -140,6 +154,10 @@ public record CodedFailure(ErrorCode code, String message) {
     /** Any of its subconditions counts too. */
     private static boolean hasCondition(Throwable failure, String condition) {
         return failure instanceof SparkThrowable spark && (spark.getCondition() + ".").startsWith(condition + ".");
+    }
+
+    private static String parameter(Throwable ofSpark, String name) {
+        return ((SparkThrowable) ofSpark).getMessageParameters().getOrDefault(name, "");
     }
 
     /** Spark's refusal of managed memory is of a subclass. */
