@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.math.BigDecimal;
 import java.util.List;
 import org.apache.spark.SparkException;
@@ -150,6 +151,12 @@ class TextAndDecimalsTest {
             SELECT acct FROM t UNION SELECT text FROM t
             SELECT coalesce(text, acct) FROM t
             SELECT lag(d, 1, 1.4) OVER (ORDER BY id) FROM wide
+            VALUES 9007199254740993, 1e3
+            VALUES 1234567890123.4567, 1e3
+            VALUES array(9007199254740993), array(1e3)
+            SELECT timestampadd(HOUR, f, TIMESTAMP '2026-03-10') FROM wide
+            SELECT add_months(DATE '2026-03-10', id / 2) FROM wide
+            SELECT make_dt_interval(1.5)
             SELECT acct - text FROM t
             SELECT id FROM t WHERE acct = abs(text)
             SELECT sum(text) FROM t
@@ -174,6 +181,9 @@ class TextAndDecimalsTest {
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN (1.0, 2 AS x)); [[1,2]]
             SELECT * FROM (SELECT d, id FROM wide) PIVOT (max(id) FOR d IN ('1.0', NULL)); [[1,3]]
             SELECT lag(d, 2, 7.0) OVER (ORDER BY id) FROM wide;            [[0], [1], [7], [7]]
+            VALUES 9007199254740992, 0.1, 1e3;                             [[0.1], [1000.0], [9.007199254740992E15]]
+            SELECT string(add_months(TIMESTAMP '2026-03-10 12:00:00', 4 / 2)); [[2026-05-10]]
+            SELECT make_dt_interval(1.0, 0, 0, 1 / 3);                     [[PT24H0.333333S]]
             SELECT map(1, 7)[int(f)] FROM wide WHERE id = 1;               [[7]]
             SELECT nvl(struct(f * 0.99 AS x, f + 0.001).x + 1, d::DECIMAL(38, 2)) FROM wide WHERE id = 1; [[2.386]]
             SELECT map(d, 7)['1.0'], map(array(d), 7)[array(1.0)] FROM wide WHERE id = 1; [[7,7]]
@@ -295,6 +305,49 @@ class TextAndDecimalsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"avg(x)", "sum(x)", "sum(x) OVER ()", "x / 0.1", "(SELECT avg(x) FROM shares)"})
+    void soDoesATotalOrAQuotient(String result) {
+        String sql = """
+                WITH shares AS (SELECT (6e15BD + id)::DECIMAL(38, 2) * 1::DECIMAL(21, 20) AS x FROM range(2))
+                SELECT %s FROM shares""".formatted(result);
+        for (Executable query : List.<Executable>of(() -> rows(sql), () -> rowsWithoutAnsi(sql))) {
+            String causes = getStackTrace(assertThrows(Exception.class, query, sql));
+            assertTrue(causes.matches("(?s).*(NUMERIC_VALUE_OUT_OF_RANGE|ARITHMETIC_OVERFLOW).*"), causes);
+        }
+    }
+
+    @Test
+    void withoutAnsiADivisionByZeroAndATotalOfNothingAreStillNull() {
+        assertEquals("[[null,null,null,0.500000000000000000]]", rowsWithoutAnsi("""
+                SELECT max(y / 0.0), sum(y) FILTER (WHERE y > 1), avg(y) FILTER (WHERE y > 1), sum(y / 2.0)
+                FROM (SELECT id::DECIMAL(38, 18) AS y FROM range(2))"""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1 / sum(x) FROM large UNION ALL SELECT sum(x) FROM large",
+                "SELECT avg(x * (x / x)) FROM large"
+            })
+    @KnownIssue(name = "quotient-leaves-few-whole-digits", failsWith = "NUMERIC_VALUE_OUT_OF_RANGE")
+    void aQuotientLeavesRoomForALargeAmount(String sql) {
+        assertDoesNotThrow(
+                () -> rows("WITH large AS (SELECT (2e12BD + id)::DECIMAL(18, 2) AS x FROM range(1)) " + sql));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            day - noon = INTERVAL 0 DAYS;                                         time of day
+            '2026-03-10 12:00:00' - day = INTERVAL 0 DAYS;                        time of day
+            day::TIMESTAMP_NTZ - '2026-03-10 00:00:00+02:00' = INTERVAL 0 DAYS;   offset
+            """)
+    void aDifferenceOfTimesLosesNoPartOfAText(String condition, String part) {
+        var refusal = assertThrows(Exception.class, () -> onTheTenth(condition, true), condition);
+        assertTrue(refusal.getMessage().contains("would lose its " + part), refusal.getMessage());
+        assertTrue(onTheTenth("day - '2026-03-09' = INTERVAL 1 DAY", true));
+    }
+
     @Test
     void aRecursionsStepIsNotRoundedToItsStart() {
         String sql =
@@ -392,6 +445,8 @@ class TextAndDecimalsTest {
                 "noon >= day AND NOT day > noon",
                 "day = date(noon) AND day = to_date(noon) AND day = noon::DATE AND datediff(noon, day) = 0",
                 "day < timestamp(noon)",
+                "day IN ('2026-3-10', timestamp(noon)) AND day NOT IN (noon, timestamp(noon))",
+                "timestamp(noon) IN ('2026-03-10T12:00:00', day)",
                 "day::TIMESTAMP <= '2026-03-10 00:00:00.000000001'"
             })
     void aTimeWithOneReadingIsCompared(String condition) {
@@ -485,6 +540,7 @@ class TextAndDecimalsTest {
             '3000000000' > 1
             'a' IN ('a', 1) AND 'b' NOT IN ('a', 1)
             ('2.0', 1) IN ((2, 1))
+            2.5D IN ('2.50', 1) AND 2 IN ('2.0', 1e3)
             9007199254740993 NOT IN ('9007199254740992', 1.5)
             """)
     void aTextAndAnIntegerAreComparedAsNumbers(String condition) {

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.testing.KnownIssue;
@@ -313,6 +315,8 @@ class TextParametersTest {
             UPDATE filled SET m = coalesce(m, r);                                          1.126 would be rounded
             UPDATE filled SET id = id * :half;                                             1.5 would be rounded
             UPDATE filled SET day = TIMESTAMP '2026-03-10 12:00:00';                       time of day
+            UPDATE filled SET m = sqrt(-r);                                                cannot hold NaN
+            INSERT INTO filled (m) VALUES (1234567890123456.78), (1e3);                    would be rounded to DOUBLE
             INSERT INTO filled VALUES (2, 0.125, 0, NULL);                                 0.125 would be rounded
             INSERT INTO filled SELECT id, 0.125D, r, day FROM filled;                      0.125 would be rounded
             MERGE INTO filled f USING t ON f.id = t.id WHEN MATCHED THEN UPDATE SET m = r; 1.126 would be rounded
@@ -326,6 +330,17 @@ class TextParametersTest {
         assertEquals("{1, null, 1.126, null}", column("SELECT string(struct(*)) FROM filled"));
         session.sql("UPDATE filled SET m = round(r, 2), id = 2.000, day = TIMESTAMP '2026-03-10 00:00:00'");
         assertEquals("{2, 1.13, 1.126, 2026-03-10}", column("SELECT string(struct(*)) FROM filled"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT coalesce(acct, 1 / acct::DECIMAL(38, 2)) FROM t; round its operand with the most places
+            WITH RECURSIVE r(x) AS (SELECT 1::DECIMAL(38, 2) UNION ALL SELECT x * 1.5 FROM r WHERE x < 2) FROM r; cast the step
+            """)
+    void aRefusalThatKeepsPlacesSaysWhatToDo(String sql, String advice) {
+        var failure = CodedFailure.of(assertThrows(Exception.class, () -> column(sql)));
+        assertEquals(ErrorCode.BAD_SQL, failure.code());
+        assertTrue(failure.message().contains(advice) && !failure.message().contains("ansi"), failure.message());
     }
 
     @Test

@@ -42,6 +42,8 @@ private final case class CastLoss(
     case (row: InternalRow, StructType(fields), StructType(targets)) =>
       firstOf(fields.length)(at => within(row.get(at, fields(at).dataType), fields(at).dataType, targets(at).dataType))
     case _ if !mayChange(own, other) => None
+    case (floating: Number, _, _) if !floating.doubleValue.isFinite =>
+      Some(s"A ${other.sql} cannot hold $floating. Write try_cast if you mean NULL.")
     case (_, _, target: NumericType) =>
       NumberKey.numberIn(value).filterNot(holds(target, _)).map { number =>
         s"$number would be rounded to ${target.sql}. Round it or cast it if you mean that, or use a type that holds it."

@@ -2,6 +2,7 @@ package hypercube.spark.fixes
 
 import hypercube.spark.fixes.CastLoss.{isExactNumber, isTime}
 import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.analysis.TypeCoercion
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types._
 
@@ -18,10 +19,14 @@ private final class ExactComparison(checks: CommonTypeChecks) extends SQLConfHel
       .partition(_.isInstanceOf[StringType])
     if (others.nonEmpty && others.forall(isExactNumber)) {
       if (needKeys(operands, texts.nonEmpty)) operands.map(key) else operands
-    } else if (texts.nonEmpty && others.size == 1 && isTime(others.head)) {
-      // Without ANSI mode, IN compares a time and a text as texts, although `=` does not.
-      val times = if (common.isInstanceOf[StringType]) operands.map(cast(_, others.head)) else operands
-      times.zipWithIndex.map {
+    } else if (texts.nonEmpty && common.isInstanceOf[StringType]) {
+      // Without ANSI mode, IN compares a text and a time or a double as texts, although `=` does not.
+      TypeCoercion
+        .findWiderTypeWithoutStringPromotion(others)
+        .filter(typed => isTime(typed) || typed.isInstanceOf[NumericType])
+        .fold(operands)(typed => of(operands.map(cast(_, typed)), mayRoundDown))
+    } else if (texts.nonEmpty && isTime(common)) {
+      operands.zipWithIndex.map {
         case (ImplicitCast(cast), at) =>
           Unrounded.below(cast, if (mayRoundDown(at)) CastLoss.WholeOnly else CastLoss.Everything)
         case (time, _) => time
