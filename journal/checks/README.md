@@ -18,6 +18,7 @@ How the promises were tested, and what each check found.
 - [The check of the third fixes after the audit](check-of-the-third-fixes.md)
 - [Other people's tests](conformance.md)
 - [An erasure-coded file is synced after all](erasure-coded-files.md)
+- [Trying to break the exact casts](exact-casts.md)
 - [The faults on a secure cluster](faults-on-a-secure-cluster.md)
 - [Checking the promises from outside](faults.md)
 - [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)

@@ -426,6 +426,7 @@ class TextAndDecimalsTest {
             day = '2026-03-10 00:00:00+02:00';                     offset
             day <= '2026-03-09 23:00:00-05:00';                    offset
             day::TIMESTAMP_NTZ = '2026-03-10 00:00:00+02:00';      offset
+            day < convert_timezone('UTC', 'Europe/Paris', noon || '+02:00'); offset
             day::TIMESTAMP >= '2026-03-10 00:00:00.000000001';     nanoseconds
             """)
     void aTextThatWouldLoseAPartOfItsTimeIsRefused(String condition, String part) {
@@ -445,6 +446,7 @@ class TextAndDecimalsTest {
                 "noon >= day AND NOT day > noon",
                 "day = date(noon) AND day = to_date(noon) AND day = noon::DATE AND datediff(noon, day) = 0",
                 "day < timestamp(noon)",
+                "hour(convert_timezone('UTC', 'Europe/Paris', noon || 'Z')) = 13 AND hour(convert_timezone('Europe/Paris', 'UTC', noon)) = 11",
                 "day IN ('2026-3-10', timestamp(noon)) AND day NOT IN (noon, timestamp(noon))",
                 "timestamp(noon) IN ('2026-03-10T12:00:00', day)",
                 "day::TIMESTAMP <= '2026-03-10 00:00:00.000000001'"
