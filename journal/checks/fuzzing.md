@@ -245,6 +245,7 @@ Every way to pass without meeting all the checks is an `Excuse`. Each is counted
 | Stock Spark fails too | It raises the same error. Internal errors must also begin with the same words | 0.5% |
 | Stock Spark misses the error by a bug of its own | DuckDB raises one when it follows the text, and Spark's own joins raise the same with only [the mends](../../docs/spark-fixes.md) installed | 0.05% |
 | Stock Spark overflows where the engine answers | Stock Spark gives the engine's rows when its arithmetic wraps around instead | 0.05% |
+| Stock Spark [rounds a decimal](exact-casts.md#the-query-fuzzers-oracle) | The query has arithmetic to which the mends add places, and Spark's own joins give the engine's rows with only the mends installed | 0.5% |
 | Under 0.9 of the estimate was shuffled | Stock Spark's plan has a limit above a join, or some block was never read | 3% |
 
 So estimates have a lower bound again, in nested queries and on clusters. On a cluster an estimate may hold a reserve, but no more than the third that losing one

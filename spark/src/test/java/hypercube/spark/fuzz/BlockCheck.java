@@ -61,6 +61,10 @@ record BlockCheck(Engines engines, Query query) implements Check {
                         .isEmpty()) {
             traits.add(DECIDED_BY_SPARK);
             var expected = sparksAnswer(traits);
+            if (!agree(answer, expected) && engines.stockSparkDropsPlaces(query.unlimitedSql())) {
+                traits.add(Excuse.ORACLE_ROUNDS.words);
+                expected = Answer.of(engines.mended.sql(query.unlimitedSql()));
+            }
             if (!agree(answer, expected)) return new Failed("wrong answer", answer.against(expected));
         }
         if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {

@@ -125,6 +125,16 @@ final class Engines implements AutoCloseable {
         return Answer.of(stock.sql(sql));
     }
 
+    /** Whether the query has arithmetic that the mends give more places. ExactDecimalFuzzTest checks those places. */
+    boolean stockSparkDropsPlaces(String sql) {
+        return mended.sql(sql)
+                .queryExecution()
+                .analyzed()
+                .exists(node -> node.expressions()
+                        .exists(whole ->
+                                whole.exists(part -> part.getClass().getName().contains("KeepPlacesOfOperands"))));
+    }
+
     /** Nothing if DuckDB raises an error, or takes too long. */
     Optional<Answer> askDuckDb(String sql) {
         try {

@@ -5,6 +5,7 @@ enum Excuse {
     SHARED_ERROR("stock Spark fails too", 0.005),
     ERROR_MISSED_BY_SPARK("stock Spark misses the error by a bug of its own", 0.0005),
     ORACLE_OVERFLOWS("decided by Spark without ANSI's errors, as it overflows", 0.0005),
+    ORACLE_ROUNDS("decided by Spark with the mends, as it rounds a decimal without them", 0.005),
     BELOW_A_CEILING("moved less than an estimate that is only a ceiling", 0.03),
     STOPPED_EARLY("shuffled less than the estimate, as Spark stopped reading", 0.03);
 

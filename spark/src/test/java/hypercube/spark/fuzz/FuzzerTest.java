@@ -53,6 +53,13 @@ class FuzzerTest {
         assertEquals(1, Fuzzer.run(LocalSpark.session(), 3201747, 1, 1).of(Excuse.ERROR_MISSED_BY_SPARK.words));
     }
 
+    /** For a tiny DECIMAL(38, 18), stock Spark rounds {@code y * 2} to zero, and so loses the rows with {@code y * 2 > y}. */
+    @Test
+    void norIsARowThatSparkLosesByRounding() throws Exception {
+        var tally = Fuzzer.run(LocalSpark.session(), 574, 1, 1);
+        assertEquals(1, tally.of(Excuse.ORACLE_ROUNDS.words));
+    }
+
     @Test
     void soDoWholeBatchesWhileTablesGrowAndAnExecutorDies() throws Exception {
         try (var cluster = Fuzzer.cluster(3, 2)) {
