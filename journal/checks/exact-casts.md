@@ -21,7 +21,7 @@ The core held: no wrong row came from decimals alone. The holes were casts under
 
 ## Found and fixed
 
-The old build had the first five too. The last two came with the new rules.
+The old build had the first six too. The last two came with the new rules.
 
 | Find | Fix |
 |---|---|
@@ -29,6 +29,7 @@ The old build had the first five too. The last two came with the new rules.
 | `SET amount = double('NaN')` stored NULL | `CastLoss` counts a NaN or an infinity as lost |
 | `day - :at` dropped the time of day. A difference with a `TIMESTAMP_NTZ`, and `convert_timezone`, dropped an offset | These casts are checked like those of a comparison |
 | `timestampadd(HOUR, 1.5, ts)` added one hour, and `make_interval` and `add_months` also cut their counts | A function that gives a time or an interval refuses a fraction of a unit |
+| `SET VAR` and a SQL function's parameters rounded their values, and cut times | They are refused like other assignments |
 | Without ANSI mode, `IN` still compared texts beside a DOUBLE, or beside a DATE and a TIMESTAMP together | The operands take the widest of their other types |
 | Without ANSI mode, `avg(amount * share)` over a trillion, a sum of 22 places over 10^16 and a quotient with added places were NULL. The old build gave their values | They fail, as sums and products of two values already did |
 | An overflow advised turning ANSI mode off, which no longer helps. A refused recursion named no way out | The command line and a night say what to round or cast. A Connect client still gets Spark's words |
@@ -40,11 +41,18 @@ The old build had the first five too. The last two came with the new rules.
 - A comparison of an account of 20 digits with a ratio of 20 places fails too, and the old build answered it. The manual has that limit.
 - `CASE WHEN length(:at) = 10 THEN day = :at ELSE ts = :at END` is refused for its branch that is never taken, probably because Spark's `SpecialDatetimeValues` computes every constant that is cast to a date.
   A check that is not constant would pass here, but would delay every such refusal until rows reach it. Write `date(:at)` in that branch.
-- `substr(s, 1, length(s) / 2)` and `year(text)` still take what they need. Refusing them would break common idioms. A declared variable or function parameter rounds like a written cast.
+- `substr(s, 1, length(s) / 2)` and `year(text)` still take what they need. Refusing them would break common idioms. A `DECLARE` and a function's `RETURNS` round like written casts.
+- **On a site's own Spark, a session's first `VALUES` is computed by the parser**, before any rule can change a setting. A parser of ours around Spark's could set it, but would hide other extensions' parsers from code that looks for them. It is a known issue.
 - A number beside a real DOUBLE in a union or a choice still becomes floating. A check there would cost `coalesce(amount, score)` its kernel.
 - A client's string argument is a STRING, so `:low < :high` orders two of them as texts. Only `--param` has no type.
 - Without ANSI mode a choice or union of a number and a text is a text, and is ordered as one. The manual said otherwise for a quoted numeral, and was corrected.
 - Refused assignments will be the most noticed change. `SET amount = amount / 3` and an `INSERT` of `0.1D + 0.2D` into a DECIMAL now fail. The message has the value, the type and the way out, but not the column.
+
+## The query fuzzer's oracle
+
+Seed 574 of `FuzzerTest` failed under the new rules, and the oracle was wrong. For `y = 2e-18` in a DECIMAL(38, 18), stock Spark rounds `y * 2` to zero and loses the row with `y * 2 > y`.
+Now, if stock Spark disagrees about a block that has arithmetic with added places, Spark with the mends and without the join decides. That is a counted excuse with a cap, and `ExactDecimalFuzzTest` checks the arithmetic itself.
+The tester made this change, so it still needs a second reader.
 
 ## The replaced tests
 

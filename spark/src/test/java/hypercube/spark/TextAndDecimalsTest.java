@@ -348,6 +348,37 @@ class TextAndDecimalsTest {
         assertTrue(onTheTenth("day - '2026-03-09' = INTERVAL 1 DAY", true));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SET VAR fee = 1.005;                                1.005 would be rounded
+            SET VAR (fee) = (SELECT id + 0.005 FROM range(9) WHERE id = 1); 1.005 would be rounded
+            SET VAR cutoff = '2026-03-10 12:00:00';             time of day
+            SELECT doubled(id + 0.005) FROM range(1, 2);        1.005 would be rounded
+            SELECT * FROM as_row('2026-03-10 12:00:00');        time of day
+            """)
+    void aVariableOrAnArgumentIsNotRounded(String sql, String reason) {
+        var session = LocalSpark.mendedSession(mended);
+        session.sql("DECLARE fee DECIMAL(9, 2)");
+        session.sql("DECLARE cutoff DATE");
+        session.sql("CREATE TEMPORARY FUNCTION doubled(x DECIMAL(9, 2)) RETURN x * 2");
+        session.sql("CREATE TEMPORARY FUNCTION as_row(day DATE) RETURNS TABLE(shown STRING) RETURN SELECT string(day)");
+        var refusal = assertThrows(Exception.class, () -> session.sql(sql).collectAsList(), sql);
+        assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
+        session.sql("SET VAR fee = CAST(1.005 AS DECIMAL(9, 2)), cutoff = date('2026-03-10 12:00:00')");
+        assertEquals(
+                "[[2.02,3.00,2026-03-10]]",
+                ""
+                        + session.sql("SELECT doubled(fee), doubled(id + 1.500), shown FROM range(1), as_row(cutoff)")
+                                .collectAsList());
+    }
+
+    @Test
+    @KnownIssue(name = "first-values-list-is-rounded", failsWith = "It was rounded")
+    void norIsTheListInASessionsFirstStatement() {
+        var first = LocalSpark.mendedSession(mended).sql("SELECT min(x) FROM VALUES 1.4, 2::DECIMAL(38) AS v(x)");
+        assertEquals("[[1.4]]", "" + first.collectAsList(), "It was rounded");
+    }
+
     @Test
     void aRecursionsStepIsNotRoundedToItsStart() {
         String sql =
