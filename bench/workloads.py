@@ -38,4 +38,5 @@ WORKLOADS = {
     "cards": Workload("cards.py", "cards.sql"),
     "batch": Workload("batch.py", newest_day=NEWEST_TRANSFERS),
     "securities": Workload("securities.py", "securities.sql", NEWEST_TRADES),
+    "unseen": Workload("unseen/night.py", "unseen/tables.sql"),
 }
