@@ -17,7 +17,9 @@ The core held: no wrong row came from decimals alone. The holes were casts under
 | The 26 queries in the manual's SQL blocks, run on both builds | The same rows. Three need tables that the trial lacked |
 | Typed arguments of `sql(text, arguments)`, which is how a Connect client's arrive | As for literals. No real client was used |
 
-`paths()` was not tried. It shares its conditions with `rings()`.
+Two calls of `paths()` were right, one of which the old build got wrong. Seven of Spark's golden files were run too.
+`decimalArithmeticOperations` has more places, and one sum of 32 whole digits now overflows. `predicate-functions` has two times beside a date, which are refused.
+`inline-table` raises two errors in the analyser instead of the parser. The other files that CI leaves out were not run again.
 
 ## Found and fixed
 
@@ -52,6 +54,7 @@ The old build had the first six too. The last two came with the new rules.
 
 Seed 574 of `FuzzerTest` failed under the new rules, and the oracle was wrong. For `y = 2e-18` in a DECIMAL(38, 18), stock Spark rounds `y * 2` to zero and loses the row with `y * 2 > y`.
 Now, if stock Spark disagrees about a block that has arithmetic with added places, Spark with the mends and without the join decides. That is a counted excuse with a cap, and `ExactDecimalFuzzTest` checks the arithmetic itself.
+The engine gives one row there, and exact fractions two, since the quotient `1e-18 / 2` keeps 18 places and is rounded up. The manual says that quotients are rounded.
 The tester made this change, so it still needs a second reader.
 
 ## The replaced tests
