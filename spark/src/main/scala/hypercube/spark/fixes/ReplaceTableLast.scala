@@ -8,12 +8,12 @@ import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.TableIdentifier
-import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, SessionCatalog}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation, SessionCatalog}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.command.{DDLUtils, LeafRunnableCommand}
 import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
-import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, FileFormat}
+import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, FileFormat, LogicalRelation}
 import org.apache.spark.sql.hypercube.SaveAsTable
 
 /** Spark's `saveAsTable` drops the table that it overwrites, files and all, before it has computed a row. */
@@ -59,6 +59,7 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     refuseOverlap(session, catalog.getTableMetadata(name))
     // A given path may be the old table's, whose columns and partitions would not describe the new files.
     val hasPath = table.storage.locationUri.nonEmpty
+    if (hasPath) refuseToRead(name)
     try {
       if (!hasPath) write()
       rename(catalog, name, previous)
@@ -92,6 +93,15 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
         partition.storage.copy(locationUri = Some(new Path(after + place.stripPrefix(before)).toUri)))
       if (moved.nonEmpty) catalog.alterPartitions(to, moved)
     }
+  }
+
+  /** The table is renamed before its rows would be read, and Spark's own committer would have deleted them too. */
+  private def refuseToRead(name: TableIdentifier): Unit = {
+    val sources = query.collectWithSubqueries {
+      case files: LogicalRelation => files.catalogTable
+      case hive: HiveTableRelation => Some(hive.tableMeta)
+    }
+    if (sources.flatten.exists(_.identifier == name)) throw SaveAsTable.overwritesItsSource(name)
   }
 
   /** A managed table's folder moves with its name, and is deleted with it. */
