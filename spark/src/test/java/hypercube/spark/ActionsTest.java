@@ -400,6 +400,26 @@ class ActionsTest {
         assertTrue(Collections.disjoint(first, parts[1].collect()), "The splits repeat rows");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, h FROM joined",
+                "SELECT id FROM joined GROUP BY id",
+                "SELECT /*+ REPARTITION(3) */ id FROM joined",
+                "SELECT id FROM joined SORT BY id % 2"
+            })
+    void soHasThatOfADataFrameWhoseCheckpointItsFirstPartWrites(String sql) {
+        spark.sparkContext().setCheckpointDir(folder.resolve("checkpoints").toString());
+        String joined =
+                "WITH joined AS (SELECT hash(a.id) AS h, b.id FROM range(3000) a JOIN range(3000) b ON a.id = b.id) ";
+        var saved = spark.sql(joined + sql).checkpoint(false);
+        var parts = saved.javaRDD().map(row -> row.getLong(0)).randomSplit(new double[] {1, 1}, 7);
+        var ids = new ArrayList<>(parts[0].collect());
+        ids.addAll(parts[1].collect());
+        assertEquals(3000, ids.size());
+        assertEquals(3000, ids.stream().distinct().count(), "The splits repeat rows");
+    }
+
     @Test
     void itsPartsNeverComeFromTwoChoices() {
         var failure = assertThrows(Exception.class, () -> splitAcrossALoss(500));

@@ -29,9 +29,17 @@ private[spark] object RowsOfRandomSplit {
 
   private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
 
+  /** A part has read these before they were written. Another job computes them again for that, and must sort alike. */
+  private val splitCheckpoints: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
+
   def tellTasksOf(job: SparkJob): Unit = {
     val splits = job.splitsAtRandom
-    val split = if (splits) job.rdds else Lineage.of(job.keptQueries: _*)
+    val checkpoints = job.checkpoints
+    val splitEarlier = synchronized {
+      if (splits) checkpoints.foreach(splitCheckpoints(_) = ())
+      checkpoints.filter(splitCheckpoints.contains)
+    }
+    val split = if (splits) job.rdds else Lineage.of(job.keptQueries ++ splitEarlier: _*)
     if (split.nonEmpty) job.properties.setProperty(SplitRdds, split.map(_.id).mkString(","))
     if (splits || job.takesAPart)
       job.rdds.collect { case stored: StoredMapInputRdd => stored }.foreach(_.notePartialReading(job))
@@ -44,11 +52,15 @@ private[spark] object RowsOfRandomSplit {
   def noteCheckpointsOf(job: SparkJob): Unit =
     for (rows <- job.checkpoints if comeFromOurOperators(rows)) synchronized(checkpointsOfOurs(rows) = ())
 
-  def comeFromOurCheckpoint(rows: RDD[_]): Boolean =
-    Lineage.of(rows).exists(step => synchronized(checkpointsOfOurs.contains(step)))
+  /** It may be a lazy one, which no job has filled yet. */
+  def comeFromOurCheckpoint(rows: RDD[_]): Boolean = Lineage.of(rows).exists { step =>
+    isFilledByOurs(step) || Lineage.awaitsCheckpoint(step) && comeFromOurOperators(step)
+  }
 
   def comeFromOurOperators(rows: RDD[_]): Boolean =
-    Lineage.of(rows).exists(_.isInstanceOf[UnorderedRdd[_]]) || comeFromOurCheckpoint(rows)
+    Lineage.of(rows).exists(step => step.isInstanceOf[UnorderedRdd[_]] || isFilledByOurs(step))
+
+  private def isFilledByOurs(rows: RDD[_]): Boolean = synchronized(checkpointsOfOurs.contains(rows))
 
   /** @param order goes before the columns, which only break its ties */
   def sortedIfSplit(rows: RDD[InternalRow], columns: Seq[Attribute], order: Seq[SortOrder] = Nil): RDD[InternalRow] = {

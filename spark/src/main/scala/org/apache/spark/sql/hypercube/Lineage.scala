@@ -13,4 +13,6 @@ object Lineage {
     while (unvisited.nonEmpty) unvisited.pop().dependencies.map(_.rdd).filter(found.add(_)).foreach(unvisited.push(_))
     found.toSeq
   }
+
+  def awaitsCheckpoint(rdd: RDD[_]): Boolean = rdd.checkpointData.exists(!_.isCheckpointed)
 }
