@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.fixes.StagedWrites;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -184,6 +187,58 @@ class InterruptedWritesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"result", "day=1"})
+    void aNewFolderIsNeverEmpty(String name) throws IOException {
+        assertIsWholeOrUnreadable("hdfs", name);
+    }
+
+    @Test
+    @KnownIssue(name = "new-folder-empty-on-object-store", failsWith = "left []")
+    void norIsItOnAnObjectStore() throws IOException {
+        assertIsWholeOrUnreadable("copying", "result");
+    }
+
+    private static void assertIsWholeOrUnreadable(String disk, String name) throws IOException {
+        for (int step = 1; ; step++) {
+            String folder = new Path(freshPath(disk), name).toString();
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
+                    .of(() -> spark.range(1, 4, 1, 2).write().csv(folder));
+            var found = read(() -> spark.read().schema("id BIGINT").csv(folder));
+            found.ifPresent(ids -> assertEquals(OLD, ids, run + " left " + ids));
+            assertTrue(found.isPresent() || !run.isConfirmed, run::toString);
+            if (!run.hasStruck()) {
+                assertTrue(exists(new Path(folder, "_SUCCESS")));
+                break;
+            }
+        }
+    }
+
+    /** The other write goes to the same path, or to the table of which that is a partition. */
+    @ParameterizedTest
+    @CsvSource({"append, result, result", "overwrite, result, result", "append, day=1, day=1", "overwrite, day=1, ."})
+    void aWriteThatStallsWhileAnotherMakesItsFolderSpoilsNeither(String mode, String name, String otherName)
+            throws IOException {
+        for (int step = 1; ; step++) {
+            Path parent = freshPath("hdfs");
+            String folder = new Path(parent, name).toString();
+            var other = spark.sql("SELECT 11 AS id, 1 AS day").write().mode(mode);
+            var run = new Interruption(
+                            step,
+                            false,
+                            () -> (name.equals(otherName) ? other : other.partitionBy("day"))
+                                    .csv(new Path(parent, otherName).toString()))
+                    .of(() -> spark.range(1, 4, 1, 2).write().mode(mode).csv(folder));
+            if (!run.hasStruck()) {
+                break;
+            }
+            var ids = read(() -> spark.read().schema("id BIGINT").csv(folder)).orElseThrow();
+            var others = List.of(11L);
+            var ifConfirmed = mode.equals("append") ? List.of(List.of(1L, 2L, 3L, 11L)) : List.of(OLD, others);
+            assertTrue((run.isConfirmed ? ifConfirmed : List.of(others)).contains(ids), run + " left " + ids);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"local", "copying", "hdfs"})
     void aCrashLeavesASingleFileOrWhatReplacesIt(String disk) throws IOException {
         for (int step = 1; ; step++) {
@@ -249,6 +304,21 @@ class InterruptedWritesTest {
         var failure = assertThrows(Exception.class, () -> write.saveAsTable("t"));
         assertTrue(failure.getMessage().contains("overlaps the folder"), failure::toString);
         assertEquals(OLD, ids());
+    }
+
+    /** Spark's own committer deletes the files of a path before it reads them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM t WHERE id > 1", "SELECT * FROM range(9) WHERE id IN (SELECT id FROM t)"})
+    void saveAsTableRefusesToReadTheTableWhosePathItOverwrites(String query) {
+        spark.sql("DROP TABLE IF EXISTS t");
+        String path = freshPath("local").toString();
+        overwriteOf(spark.range(1, 4).toDF(), path).saveAsTable("t");
+        var sparks = spark.newSession();
+        sparks.conf().set("spark.sql.sources.commitProtocolClass", SQLHadoopMapReduceCommitProtocol.class.getName());
+        var write = overwriteOf(sparks.sql(query), path);
+        var failure = assertThrows(Exception.class, () -> write.saveAsTable("t"));
+        assertEquals(OLD, ids());
+        assertTrue(failure.getMessage().contains("UNSUPPORTED_OVERWRITE"), failure::toString);
     }
 
     private static DataFrameWriter<Row> overwriteOf(Dataset<Row> rows, String path) {

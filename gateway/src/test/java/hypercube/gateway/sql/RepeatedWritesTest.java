@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.GatewaySetting;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -216,6 +217,21 @@ class RepeatedWritesTest {
         assertEquals(List.of(11L, 20L), rows.get());
         meet(GatedFiles.beforePublishing, partition, table);
         assertEquals(List.of(10L, 11L), rows.get());
+    }
+
+    @Test
+    @KnownIssue(name = "slow-listing-sees-part-of-append", failsWith = "A part of the append is read")
+    void aListingThatOutlastsAnAppendHasAllOfItOrNone() {
+        twoPartitions(0).mode("append").parquet(out.toString());
+        GatedFiles.afterListing.set(() -> spark.range(10, 12)
+                .withColumn("part", col("id").minus(9))
+                .write()
+                .mode("append")
+                .partitionBy("part")
+                .parquet(out.toString()));
+        long rows = spark.read().parquet("gated:" + out).count();
+        assertNull(GatedFiles.afterListing.get(), "The append met the listing");
+        assertTrue(rows == 2 || rows == 4, "A part of the append is read");
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -79,6 +80,13 @@ final class SteppedFiles {
     }
 
     static final class Hdfs extends DistributedFileSystem {
+        @Override
+        @SuppressWarnings("deprecation")
+        public void rename(Path from, Path to, Options.Rename... options) throws IOException {
+            step();
+            super.rename(from, to, options);
+        }
+
         @Override
         @SuppressWarnings("deprecation")
         public boolean rename(Path from, Path to) throws IOException {

@@ -16,7 +16,7 @@ private[fixes] final case class FolderChange(folder: Path, added: Seq[String], r
   def markers(writeId: String): Seq[Path] = {
     val visible = (added ++ removed).filterNot(name => name.startsWith(".") || name.startsWith("_"))
     val extensions = visible.map(FolderChange.Extension.findFirstIn(_).getOrElse(".gz")).distinct
-    val stem = FolderChange.MarkerPrefix + writeId
+    val stem = StagedWrites.MarkerPrefix + writeId
     val names = extensions.flatMap {
       case checked if FolderChange.CheckedFormats.exists(checked.endsWith) => Seq(stem + checked)
       // Any file is valid text, so the wildcard has to find a folder.
@@ -29,8 +29,6 @@ private[fixes] final case class FolderChange(folder: Path, added: Seq[String], r
 
 /** Changes are stored relative to the write's own folder where they can be, so that a copy of it is repaired by itself. */
 private[fixes] object FolderChange {
-  val MarkerPrefix: String = "part-unfinished-write-"
-
   private val Extension = """(\.[a-z]+\d?){1,2}$""".r
   private val CheckedFormats = Seq(".parquet", ".orc", ".avro", ".gz")
 

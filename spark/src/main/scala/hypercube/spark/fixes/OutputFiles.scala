@@ -2,11 +2,12 @@ package hypercube.spark.fixes
 
 import java.io.{DataInput, DataOutput, File, FileNotFoundException, IOException}
 import java.nio.channels.FileChannel
-import java.nio.file.{Files, NoSuchFileException}
+import java.nio.file.{Files, NoSuchFileException, StandardCopyOption}
 
 import scala.util.{Try, Using}
 
-import org.apache.hadoop.fs.{ChecksumFileSystem, FileStatus, FileSystem, Path, RawLocalFileSystem, StreamCapabilities}
+import org.apache.hadoop.fs.{ChecksumFileSystem, FileStatus, FileSystem, FileUtil, Options, Path}
+import org.apache.hadoop.fs.{RawLocalFileSystem, StreamCapabilities}
 
 /**
  * The operations that a write's commit is made of, with one meaning on a local disk, HDFS and an object store.
@@ -54,6 +55,14 @@ private[fixes] final class OutputFiles(disk: FileSystem) {
   def move(source: Path, target: Path): Unit =
     if (!raw.rename(source, target)) throw new IOException(s"$source cannot be moved to $target.")
 
+  def movesFoldersAtOnce: Boolean = Set("file", "hdfs")(raw.getUri.getScheme)
+
+  /** Fails if the target holds anything, where [[move]] would move or copy the source into it. */
+  def moveToFreePath(source: Path, target: Path): Unit = local(source).zip(local(target)) match {
+    case Some((from, to)) => Files.move(from.toPath, to.toPath, StandardCopyOption.ATOMIC_MOVE)
+    case None => FileUtil.rename(raw, source, target, Options.Rename.NONE)
+  }
+
   /** Deletes a file or a link, and never what a folder holds. */
   def delete(file: Path): Unit =
     requireGone(file, if (isLink(file)) local(file).exists(_.delete()) else raw.delete(file, false))
@@ -81,6 +90,13 @@ private[fixes] object OutputFiles {
   def child(folder: Path, name: String): Path = new Path(folder, new Path(null, null, name))
 
   def checksumOf(file: Path): Path = child(file.getParent, s".${file.getName}.crc")
+
+  /** A cancelled write must still leave the folder whole. */
+  def despiteInterrupt[T](work: => T): T = {
+    val wasInterrupted = Thread.interrupted()
+    try work
+    finally if (wasInterrupted) Thread.currentThread.interrupt()
+  }
 
   /** The path itself, and then each folder above it. */
   def upwardsFrom(path: Path): Seq[Path] = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq

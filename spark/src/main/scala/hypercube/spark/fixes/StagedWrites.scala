@@ -65,13 +65,19 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val folders = staged.keySet.map(_.getParent)
     val replaced = replacedFolders(job) ++ (if (replacesPartitions || statement.exists(_.overwrites)) folders else Nil)
     val patience = settings.getTimeDuration(StagedWrites.Patience, 30, SECONDS, MILLISECONDS).millis
-    if (replaced(root) && files.isFile(root)) wrapInFolder(files, root)
-    new WriteCommit(files, root, jobId, staged, replaced, patience).run(
-      mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
-      marksSuccess =
-        !replacesPartitions && settings.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true),
-      beforeCommit = () => statement.foreach(_.registerPartitions(root, folders))
-    )
+    val marksSuccess =
+      !replacesPartitions && settings.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)
+    val newFolder = new NewFolder(files, root, child(ownFolder, WriteLog.DraftFolder), staged)
+    val isPublished = overwritten.isEmpty && !statement.exists(_.hasTable) && newFolder.isPossible &&
+      newFolder.publish(marksSuccess, patience, () => requireStarted(files))
+    if (!isPublished) {
+      if (replaced(root) && files.isFile(root)) wrapInFolder(files, root)
+      new WriteCommit(files, root, jobId, staged, replaced, patience).run(
+        mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
+        marksSuccess = marksSuccess,
+        beforeCommit = () => statement.foreach(_.registerPartitions(root, folders))
+      )
+    }
     tidy(new WriteLog(files, root, jobId).discardStaged())
   }
 
@@ -92,13 +98,18 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val reported = tasks.flatMap(_.obj.asInstanceOf[(Map[String, String], Set[String])]._1).map {
       case (source, target) => qualified(job, new Path(target)) -> new Path(source)
     }
-    // Tasks that run again make the staged files anew, but only the job's start makes this folder.
-    val started = child(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)
-    for (lost <- Some(started).filterNot(files.exists) ++ reported.map(_._2).find(file => !present(file.getName)))
-      throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
+    requireStarted(files)
+    reported.map(_._2).find(file => !present(file.getName)).foreach(failAsDeleted)
     val checksums = reported.map { case (target, source) => checksumOf(target) -> checksumOf(source) }
     (reported ++ checksums.filter(pair => present(pair._2.getName))).toMap
   }
+
+  /** Tasks that run again make the staged files anew, but only the job's start makes this folder. It is discarded first. */
+  private def requireStarted(files: OutputFiles): Unit =
+    Some(child(ownFolder, FileOutputCommitter.PENDING_DIR_NAME)).filterNot(files.exists).foreach(failAsDeleted)
+
+  private def failAsDeleted(lost: Path): Unit =
+    throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
 
   /** Turns a file into a folder that reads the same. Between the two moves the path is missing, which fails its readers. */
   private def wrapInFolder(files: OutputFiles, file: Path): Unit = {
@@ -130,7 +141,10 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     Try(deletion).failed.foreach(logWarning(s"$ownFolder could not be deleted", _))
 }
 
-private object StagedWrites {
+object StagedWrites {
+
+  /** Begins the name of a file that fails a folder's readers until a write has made it whole. */
+  val MarkerPrefix: String = "part-unfinished-write-"
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"

@@ -6,7 +6,7 @@ import java.util.concurrent.ThreadLocalRandom
 import scala.concurrent.duration.{Deadline, DurationInt, FiniteDuration}
 import scala.util.Try
 
-import hypercube.spark.fixes.OutputFiles.{child, upwardsFrom}
+import hypercube.spark.fixes.OutputFiles.{child, despiteInterrupt, upwardsFrom}
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
 
@@ -64,6 +64,13 @@ private[fixes] final class WriteCommit(
     }
   }
 
+  /** For a change of one step, which needs no plan. */
+  def inTurn(change: => Unit): Unit =
+    try {
+      awaitTurn()
+      change
+    } finally Try(despiteInterrupt(log.withdrawClaim()))
+
   private def explained(failure: Throwable, wasUndone: Boolean, isCommitted: Boolean): Throwable =
     if (isCommitted)
       new IOException(
@@ -103,7 +110,7 @@ private[fixes] final class WriteCommit(
 
   /** A job may also be given the path of a partition, and another that of its table. */
   private def publishers(): Seq[WriteLog] = {
-    val tables = upwardsFrom(root).takeWhile(_.getName.contains('=')).map(_.getParent)
+    val tables = upwardsFrom(root).takeWhile(WriteCommit.isPartition).map(_.getParent)
     val above = (added.keySet ++ replaced).map(upwardsFrom).flatMap(way => way.take(math.max(1, way.indexOf(root))))
     val below = replaced.flatMap(contents).map(_.folder)
     (above ++ below ++ tables + root).toSeq.flatMap { folder =>
@@ -154,16 +161,11 @@ private[fixes] final class WriteCommit(
     log.showSignOfLife()
     nextSignOfLife = Deadline.now + patience / 10
   }
-
-  /** A cancelled write must still leave the folder whole. */
-  private def despiteInterrupt[T](work: => T): T = {
-    val wasInterrupted = Thread.interrupted()
-    try work
-    finally if (wasInterrupted) Thread.currentThread.interrupt()
-  }
 }
 
 private object WriteCommit {
   private val LongestWait = 1.hour
   private val LongestPauseMillis = 2000L
+
+  def isPartition(folder: Path): Boolean = folder.getName.contains('=')
 }

@@ -79,6 +79,7 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
    * @return whether this call has found it committed
    */
   def settle(afterStep: () => Unit): Boolean = {
+    discardDraft(folder)
     withdrawClaim()
     // Without a plan the writer has changed nothing, and may have made a new claim by now.
     files.read(plan)(FolderChange.read(root, _)).filterNot(_ => hasClaim).exists { changes =>
@@ -134,8 +135,22 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
 
   /** Safe at any moment, since it leaves all that [[settle]] needs. The write fails unless it has moved all its files. */
   def discardStaged(): Unit = for (staging <- stagingFolders if files.isFolder(staging)) {
-    Seq(PENDING_DIR_NAME, StagedFiles, heartbeat.getName).foreach(name => files.deleteTree(child(staging, name)))
+    files.deleteTree(child(staging, PENDING_DIR_NAME))
+    discardDraft(staging)
+    Seq(StagedFiles, heartbeat.getName).foreach(name => files.deleteTree(child(staging, name)))
     files.deleteIfEmpty(staging)
+  }
+
+  /** It goes by one rename, since its writer may be about to publish it. */
+  private def discardDraft(staging: Path): Unit = {
+    val (draft, bin) = (child(staging, DraftFolder), child(staging, StagedFiles))
+    if (files.exists(draft)) {
+      val discarded = child(bin, s"discarded-${UUID.randomUUID()}")
+      files.createFolder(bin)
+      try files.moveToFreePath(draft, discarded)
+      catch { case _: IOException if !files.exists(draft) => }
+      files.deleteTree(discarded)
+    }
   }
 }
 
@@ -145,12 +160,17 @@ private[fixes] object WriteLog {
   /** A reader's wildcard matches even a hidden folder, and skips only what is hidden within it. */
   val StagedFiles: String = "_files"
 
+  /** Where a [[NewFolder]] is put together. */
+  val DraftFolder: String = "_draft"
+
   private val MarkerText =
     """A write is changing this folder, or has crashed while it did. This file is here to fail readers until the folder is whole.
       |The next write to the same path with hypercube's StagedWrites repairs it, even if that appends no rows.
       |""".stripMargin
 
   def isLog(entry: Path): Boolean = entry.getName.startsWith(Prefix)
+
+  def idOf(log: Path): String = log.getName.stripPrefix(Prefix)
 
   /** The logs of writes to just this path. */
   def within(files: OutputFiles, root: Path): Seq[WriteLog] = withPrefix(files, root, Prefix, root)

@@ -12,6 +12,8 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCom
 private[fixes] final class WriteStatement private (session: SparkSession, insert: InsertIntoHadoopFsRelationCommand) {
   def overwrites: Boolean = insert.mode == SaveMode.Overwrite
 
+  def hasTable: Boolean = insert.catalogTable.nonEmpty
+
   /** A new table is written as an overwrite too, and must no more replace another's files than a new folder may. */
   def wantsWholeFolder: Boolean = insert.mode != SaveMode.Append && insert.staticPartitions.isEmpty
 
