@@ -93,6 +93,15 @@ class LoadedFilesTest {
     }
 
     @Test
+    void aFolderThatAWriteHasLeftUnfinishedIsRefused() throws IOException {
+        Files.createDirectories(in.resolve("part-unfinished-write-1.csv"));
+        Files.writeString(in.resolve("part-0.csv"), "id\n0\n");
+        for (String path : List.of("t=" + in, "t=" + in + "/*.csv")) {
+            assertFails(UNSUPPORTED_INPUT, "a write is changing that folder", () -> it.replace(path));
+        }
+    }
+
+    @Test
     void aHiddenNameThatAWildcardSpellsOutIsLoaded() throws IOException {
         ids("a.parquet", "_b.parquet", "_c.parquet");
         Files.writeString(in.resolve("a.csv"), "id\n0\n");
