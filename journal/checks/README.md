@@ -29,3 +29,4 @@ How the promises were tested, and what each check found.
 - [Where the documents promised less than the brief](limits-against-the-brief.md)
 - [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
+- [A check of the new writes, splits and clients](writes-and-clients.md)

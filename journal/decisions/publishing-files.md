@@ -42,7 +42,7 @@ A link where a partition's new folder must be is refused. Moving files through i
 `InterruptedWritesTest` crashes, fails and stalls six forms of write before each of their steps in turn, on a local disk, and one each on HDFS and on a disk that renames by copying. No real object store was tried.
 
 It found three faults of the first version. Spark's in-memory catalog does not move a renamed table's partitions, so the new table of `saveAsTable` read as empty. A passing failure could lose the `_SUCCESS` of a dynamic overwrite. Both are mended.
-And a new folder reads as empty, to a reader with its own schema, until its markers are there and before any row is. That stays, as a limit.
+And a new folder reads as empty, to a reader with its own schema, until its markers are there and before any row is. [A later check](../checks/writes-and-clients.md) closed that, except on object stores.
 
 ## Cost
 
