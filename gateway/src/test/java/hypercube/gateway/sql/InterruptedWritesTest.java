@@ -308,14 +308,14 @@ class InterruptedWritesTest {
 
     /** Spark's own committer deletes the files of a path before it reads them. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT * FROM t WHERE id > 1", "SELECT * FROM range(9) WHERE id IN (SELECT id FROM t)"})
+    @ValueSource(strings = {"SELECT * FROM t WHERE id > 1", "SELECT * FROM range(9) WHERE id IN (SELECT id FROM t)", "SELECT * FROM parquet.`%s`"})
     void saveAsTableRefusesToReadTheTableWhosePathItOverwrites(String query) {
         spark.sql("DROP TABLE IF EXISTS t");
         String path = freshPath("local").toString();
         overwriteOf(spark.range(1, 4).toDF(), path).saveAsTable("t");
         var sparks = spark.newSession();
         sparks.conf().set("spark.sql.sources.commitProtocolClass", SQLHadoopMapReduceCommitProtocol.class.getName());
-        var write = overwriteOf(sparks.sql(query), path);
+        var write = overwriteOf(sparks.sql(query.formatted(path)), path);
         var failure = assertThrows(Exception.class, () -> write.saveAsTable("t"));
         assertEquals(OLD, ids());
         assertTrue(failure.getMessage().contains("UNSUPPORTED_OVERWRITE"), failure::toString);

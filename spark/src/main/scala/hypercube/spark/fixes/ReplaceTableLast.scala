@@ -13,7 +13,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.command.{DDLUtils, LeafRunnableCommand}
 import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
-import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, FileFormat, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, FileFormat, HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.hypercube.SaveAsTable
 
 /** Spark's `saveAsTable` drops the table that it overwrites, files and all, before it has computed a row. */
@@ -59,7 +59,7 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     refuseOverlap(session, catalog.getTableMetadata(name))
     // A given path may be the old table's, whose columns and partitions would not describe the new files.
     val hasPath = table.storage.locationUri.nonEmpty
-    if (hasPath) refuseToRead(name)
+    for (location <- table.storage.locationUri) refuseToRead(session, name, new Path(location))
     try {
       if (!hasPath) write()
       rename(catalog, name, previous)
@@ -95,13 +95,18 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     }
   }
 
-  /** The table is renamed before its rows would be read, and Spark's own committer would have deleted them too. */
-  private def refuseToRead(name: TableIdentifier): Unit = {
-    val sources = query.collectWithSubqueries {
-      case files: LogicalRelation => files.catalogTable
-      case hive: HiveTableRelation => Some(hive.tableMeta)
+  /** The table is renamed before its rows would be read, and Spark's own committer deletes the path's files first. */
+  private def refuseToRead(session: SparkSession, name: TableIdentifier, location: Path): Unit = {
+    val deletesFirst = session.sessionState.conf.fileCommitProtocolClass != classOf[StagedWrites].getName
+    val folder = location.getFileSystem(session.sessionState.newHadoopConf()).makeQualified(location)
+    def isInFolder(source: LogicalRelation): Boolean = PartialFunction.cond(source.relation) {
+      case files: HadoopFsRelation => files.location.rootPaths.exists(OutputFiles.upwardsFrom(_).contains(folder))
     }
-    if (sources.flatten.exists(_.identifier == name)) throw SaveAsTable.overwritesItsSource(name)
+    val areOverwritten = query.collectWithSubqueries {
+      case source: LogicalRelation => source.catalogTable.exists(_.identifier == name) || deletesFirst && isInFolder(source)
+      case hive: HiveTableRelation => hive.tableMeta.identifier == name
+    }
+    if (areOverwritten.contains(true)) throw SaveAsTable.overwritesItsSource(name)
   }
 
   /** A managed table's folder moves with its name, and is deleted with it. */
