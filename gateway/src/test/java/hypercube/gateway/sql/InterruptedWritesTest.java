@@ -308,7 +308,12 @@ class InterruptedWritesTest {
 
     /** Spark's own committer deletes the files of a path before it reads them. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT * FROM t WHERE id > 1", "SELECT * FROM range(9) WHERE id IN (SELECT id FROM t)", "SELECT * FROM parquet.`%s`"})
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t WHERE id > 1",
+                "SELECT * FROM range(9) WHERE id IN (SELECT id FROM t)",
+                "SELECT * FROM parquet.`%s`"
+            })
     void saveAsTableRefusesToReadTheTableWhosePathItOverwrites(String query) {
         spark.sql("DROP TABLE IF EXISTS t");
         String path = freshPath("local").toString();

@@ -13,7 +13,13 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.command.{DDLUtils, LeafRunnableCommand}
 import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
-import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, FileFormat, HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{
+  CreateTable,
+  DataSource,
+  FileFormat,
+  HadoopFsRelation,
+  LogicalRelation
+}
 import org.apache.spark.sql.hypercube.SaveAsTable
 
 /** Spark's `saveAsTable` drops the table that it overwrites, files and all, before it has computed a row. */
@@ -103,7 +109,8 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
       case files: HadoopFsRelation => files.location.rootPaths.exists(OutputFiles.upwardsFrom(_).contains(folder))
     }
     val areOverwritten = query.collectWithSubqueries {
-      case source: LogicalRelation => source.catalogTable.exists(_.identifier == name) || deletesFirst && isInFolder(source)
+      case source: LogicalRelation =>
+        source.catalogTable.exists(_.identifier == name) || deletesFirst && isInFolder(source)
       case hive: HiveTableRelation => hive.tableMeta.identifier == name
     }
     if (areOverwritten.contains(true)) throw SaveAsTable.overwritesItsSource(name)
