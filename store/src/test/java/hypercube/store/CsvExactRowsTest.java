@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.error.CodedException;
 import hypercube.store.input.CsvOptions;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -455,6 +456,35 @@ class CsvExactRowsTest {
         assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of(), lines));
         assertEquals(records, load(REPLACE, Map.of("header", "0"), lines).rows());
         assertEquals(records - 1, load(REPLACE, Map.of("header", "1"), lines).rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'ben,unknown~ada,3.25~cleo,8.00'", "'user,owner~ada,ben~cleo,eve'", "'account,rome~A17,oslo~B22,bern'"
+    })
+    void givenNamesReplaceAFirstLineOnlyIfItHasThemOrTheOptionSaysSo(String lines) {
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of("columns", "a,b"), lines));
+        assertEquals(
+                3,
+                load(REPLACE, Map.of("columns", "a,b", "header", "0", "types", "b STRING"), lines)
+                        .rows());
+        assertEquals(
+                2, load(REPLACE, Map.of("columns", "a,b", "header", "1"), lines).rows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            ben,unknown~ada,3.25 ! [ada,3.25] [ben,unknown]
+            user,owner~ada,ben   ! [ada,ben] [user,owner]
+            """)
+    @KnownIssue(name = "csv-row-like-a-header", failsWith = MISREAD)
+    void aFirstRowWithTheFormOfAHeaderIsKept(String lines, String rows) {
+        assertExactOrRefused(rows, lines);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5.00 CR", "5k", "1O.50", "?", "'#DIV/0!'"})
+    void anAmountThatCannotBeReadIsNoName(String amount) {
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of(), "ben," + amount + "~ada,3.25~cleo,8.5"));
     }
 
     @Test

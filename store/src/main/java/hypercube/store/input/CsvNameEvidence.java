@@ -39,6 +39,9 @@ final class CsvNameEvidence {
     boolean isHeader(CsvLine line, List<CsvLine> below) {
         if (isKnown(line)) {
             return true;
+        } else if (namesGiven) {
+            // The table would have the given names, so nothing would show that a row had been taken for the header.
+            return false;
         }
         List<Integer> values =
                 columns(line, at -> isRowsValue(line, at, below)).boxed().toList();
@@ -54,10 +57,14 @@ final class CsvNameEvidence {
                                 || (hasOnlyUsualNames(line) && below.stream().noneMatch(this::hasOnlyUsualNames))));
     }
 
-    /** A word among numbers or dates would be refused in a row. An identifier such as A17 among whole numbers would not. */
+    /**
+     * A word among numbers or dates would be refused in a row. An identifier such as A17 among whole numbers would not, and a
+     * value that we cannot read, such as {@code 5.00 CR}, is no word.
+     */
     private boolean cannotBeInColumn(CsvLine line, int at, List<CsvLine> below) {
         String text = line.stripped(at);
         return isNameAboveValues(line, at, below)
+                && Character.isJavaIdentifierStart(text.codePointAt(0))
                 && (!hasDigits(text)
                         || isUsualName(text)
                         || isMostly(other -> isValue(other) && !StringUtils.isNumeric(other), at, below));
