@@ -8,6 +8,7 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.Hypercube;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +152,11 @@ class SinceTest {
                 "SELECT * FROM (SELECT src, rank() OVER (ORDER BY n DESC) r FROM counts) WHERE r = 1",
                 "SELECT * FROM (SELECT src, count(*) OVER (PARTITION BY src) c FROM pay) WHERE c >= 2",
                 "SELECT src, CASE WHEN count(*) >= 2 THEN 'alert' END FROM pay GROUP BY src",
+                "SELECT src, if(bool_and(day > 5), 'alert', '') FROM pay GROUP BY src",
+                "SELECT src, CASE WHEN boolean(count(*) div 2) THEN 'alert' END FROM pay GROUP BY src",
+                "SELECT count_if(big) FROM (SELECT boolean(n div 2) big FROM counts)",
+                "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party EXCEPT SELECT src FROM counts WHERE n >= 2)",
+                "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party LEFT JOIN (SELECT * FROM counts WHERE n >= 2) ON id = src WHERE src IS NULL)",
                 "SELECT src, count(*) BETWEEN 2 AND 9 FROM pay GROUP BY src",
                 "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
                 "SELECT src FROM counts LATERAL VIEW explode(array_repeat(1, int(n) - 1)) AS one",
@@ -165,6 +171,17 @@ class SinceTest {
             assertTrue(failure.message().contains("count_if(_version <= 2)"), failure.message());
             assertTrue(failure.message().contains("since(TABLE(name), 2)"), failure.message());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT src, sign(count(*) - 1) AS alert FROM pay GROUP BY src",
+                "SELECT id FROM party WHERE id = 3 AND (SELECT count(*) FROM pay WHERE src = 3) >= 2"
+            })
+    @KnownIssue(name = "since-allows-indirect-threshold", failsWith = "nothing was thrown")
+    void refusesAThresholdThatIsNoConditionOnAGroup(String sql) {
+        assertEquals(ErrorCode.BAD_SQL, failureOf("SINCE VERSION 2 " + sql).code());
     }
 
     @Test

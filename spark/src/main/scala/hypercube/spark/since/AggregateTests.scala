@@ -2,8 +2,8 @@ package hypercube.spark.since
 
 import hypercube.spark.logical.FlattenedJoins
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max}
-import org.apache.spark.sql.catalyst.plans.LeftAnti
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, CountIf, Max}
+import org.apache.spark.sql.catalyst.plans.{FullOuter, LeftAnti, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
@@ -27,6 +27,9 @@ private final class AggregateTests(version: Long) {
     case _ =>
       val inputs = step match {
         case Join(left, right, LeftAnti, _, _) => Seq(follow(left, isExclusion = false), follow(right, !isExclusion))
+        // These can lose a row when an input gains one.
+        case _: Except | Join(_, _, LeftOuter | RightOuter | FullOuter, _, _) =>
+          step.children.map(follow(_, isExclusion = false))
         case _ => step.children.map(follow(_, isExclusion))
       }
       val below = inputs.foldLeft(Aggregates())(_ ++ _)
@@ -89,6 +92,10 @@ private object AggregateTests {
 
     def isTestedBy(value: Expression): Boolean = value match {
       case _: Predicate | _: SubqueryExpression => value.children.exists(feed)
+      case If(condition, _, _) => feed(condition)
+      case CaseWhen(branches, _) => branches.exists { case (condition, _) => feed(condition) }
+      case CountIf(condition) => feed(condition)
+      case total: AggregateExpression => total.filter.exists(feed)
       // BETWEEN names its operand once, and its comparisons have only that name.
       case shared: With => shared.child.isInstanceOf[Predicate] && shared.defs.exists(feed)
       case _ => false
