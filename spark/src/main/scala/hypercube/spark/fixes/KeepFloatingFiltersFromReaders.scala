@@ -1,7 +1,7 @@
 package hypercube.spark.fixes
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, ReplaceData, WriteDelta}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.FILTER
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
@@ -22,6 +22,22 @@ private object KeepFloatingFiltersFromReaders extends Rule[LogicalPlan] {
       plan.transformWithPruning(_.containsPattern(FILTER)) {
         case Filter(condition, input) if skipsByBounds(input) => Filter(marked(condition), input)
       }
+
+  /**
+   * A change gives its condition to the table itself, which may delete whole files by their bounds. That is the optimiser's
+   * doing, and begins before the rule above runs.
+   */
+  object InChanges extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan =
+      if (!SparkFixesExtension.appliesTo(plan)) plan
+      else
+        plan.transformDown {
+          case change: ReplaceData if skipsByBounds(change.originalTable) =>
+            change.copy(condition = marked(change.condition))
+          case change: WriteDelta if skipsByBounds(change.originalTable) =>
+            change.copy(condition = marked(change.condition))
+        }
+  }
 
   /** Our own tables give their readers no such filter. */
   private def skipsByBounds(input: LogicalPlan): Boolean = input match {
