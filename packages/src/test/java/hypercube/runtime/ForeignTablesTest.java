@@ -1,5 +1,6 @@
 package hypercube.runtime;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +31,8 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -354,6 +358,19 @@ class ForeignTablesTest {
         }
     }
 
+    /** PySpark gives a random name to the view of each DataFrame in a query's text. */
+    @Test
+    void anObservedDataFrameIsResumedWhateverItsInnerViewsAreCalled(@TempDir Path home) {
+        for (int run = 0; run < 2; run++) {
+            append(1, "parquet", home + "/in");
+            SparkSession program = site.newSession();
+            program.read().parquet(home + "/in").createOrReplaceTempView("inner" + run);
+            program.table("inner" + run).observe("seen", functions.count("id")).createOrReplaceTempView("t");
+            program.catalog().dropTempView("inner" + run);
+            assertEquals("complete", night(program, home.resolve("out")));
+        }
+    }
+
     @Test
     void aProgramThatWritesToDeltaOnlyOnceResumesItsNight(@TempDir Path out) {
         SparkSession program = site.newSession();
@@ -533,6 +550,113 @@ class ForeignTablesTest {
                         answers(session, queries).toString(),
                         column);
             }
+        }
+    }
+
+    /** Each row has a file of its own, so that a format may decide about it by the file's bounds alone. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ice.db.rewritten | iceberg
+            ice.db.marked    | iceberg TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'write.update.mode' = 'merge-on-read', 'write.merge.mode' = 'merge-on-read')
+            delta_changed    | delta
+            """)
+    void changesFindNanAndNegativeZero(String table, String format) {
+        String merge = "MERGE INTO $ t USING (SELECT id FROM range(9)) s ON t.id = s.id AND ";
+        var remaining = new TreeMap<>(Map.of(
+                "DELETE FROM $ WHERE d < 0",
+                "[[1], [2], [3]]",
+                "DELETE FROM $ WHERE d <> 0",
+                "[[2]]",
+                "DELETE FROM $ WHERE d = 0 OR d > 100",
+                "[[3]]",
+                "UPDATE $ SET id = -id WHERE d = 0 OR d > 100",
+                "[[-1], [-2], [3]]",
+                "%s(d = 0 OR d > 100) WHEN MATCHED THEN DELETE".formatted(merge),
+                "[[3]]"));
+        assertAll(remaining.keySet().stream().map(change -> () -> {
+            String own = table + remaining.headMap(change).size();
+            site.sql("CREATE TABLE %s (id INT, d DOUBLE) USING %s".formatted(own, format));
+            site.sql("INSERT INTO %s SELECT int(id), array(double('NaN'), -0.0D, 5.0D)[id - 1] FROM range(1, 4, 1, 3)"
+                    .formatted(own));
+            site.sql(change.replace("$", own));
+            assertEquals(
+                    remaining.get(change), rows(site, "SELECT id FROM " + own).toString(), change);
+        }));
+    }
+
+    @Test
+    void aRenamedColumnChoosesNoFilesInTimeTravel() {
+        site.sql("CREATE TABLE ice.db.travelled USING iceberg AS SELECT 9 AS a, 1 AS b");
+        long snapshot = site.sql("SELECT snapshot_id FROM ice.db.travelled.snapshots")
+                .head()
+                .getLong(0);
+        Stream.of("CREATE TAG old", "RENAME COLUMN a TO c", "RENAME COLUMN b TO a")
+                .forEach(change -> site.sql("ALTER TABLE ice.db.travelled " + change));
+        assertAll(Stream.of(" VERSION AS OF " + snapshot, " VERSION AS OF 'old'", ".tag_old", " TIMESTAMP AS OF now()")
+                .map(then -> () -> assertEquals(
+                        List.of("[9]"),
+                        rows(site, "SELECT a FROM ice.db.travelled%s WHERE a > 5".formatted(then)),
+                        then)));
+        assertEquals(List.of("[1]"), rows(site, "SELECT a FROM ice.db.travelled WHERE a < 5"));
+    }
+
+    @Test
+    void aPartitionedTablesOldListingCatchesUpWithThePin() {
+        site.sql("CREATE TABLE lagging USING parquet PARTITIONED BY (day) AS SELECT 7L AS id, 1 AS day");
+        SparkSession night = site.newSession();
+        rows(night, "FROM lagging");
+        append(1, "parquet", lake + "/warehouse/lagging/day=1");
+        pin(night);
+        assertEquals(List.of("[0]", "[7]"), rows(night, "SELECT id FROM parquet.`" + lake + "/warehouse/lagging`"));
+        assertEquals(List.of("[0]", "[7]"), rows(night, "SELECT id FROM lagging"));
+    }
+
+    @Test
+    void aWildcardThatMissedAFileOfThePinFailsUntilItIsMatchedAgain(@TempDir Path folder) {
+        append(1, "parquet", folder.toString());
+        String query = "FROM parquet.`" + folder + "/*.parquet`";
+        var analysed = batch(List.of()).sql(query);
+        append(1, "parquet", folder.toString());
+        assertEquals(2, rows(batch(List.of()), "FROM parquet.`" + folder + "`").size());
+        var failure = CodedFailure.of(assertThrows(Exception.class, analysed::collectAsList));
+        assertTrue(failure.message().contains("has been added to"), failure.message());
+        assertEquals(2, rows(batch(List.of()), query).size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecursiveLookupSharesThePinsOfItsSubfolders(boolean isFirst, @TempDir Path root) {
+        String recursive = "FROM parquet.`%s` WITH (recursiveFileLookup = true)".formatted(root);
+        String plain = "FROM parquet.`%s/2026/01`".formatted(root);
+        append(1, "parquet", root + "/2026/01");
+        assertEquals(List.of("[0]"), rows(batch(List.of()), isFirst ? recursive : plain));
+        append(2, "parquet", root + "/2026/01");
+        assertEquals(List.of("[0]"), rows(batch(List.of()), isFirst ? plain : recursive));
+    }
+
+    @Test
+    void aRecursiveLookupGainsNoSubfolderUnderAnotherPath(@TempDir Path root) {
+        String query = "FROM parquet.`%s` WITH (recursiveFileLookup = true)";
+        append(1, "parquet", root + "/2026/01");
+        assertEquals(List.of("[0]"), rows(batch(List.of()), query.formatted(root)));
+        append(2, "parquet", root + "/2026/02");
+        assertEquals(List.of("[0]"), rows(batch(List.of()), query.formatted(root.toUri())));
+    }
+
+    @Test
+    void aStreamsFolderHasOneState(@TempDir Path home) throws Exception {
+        String out = home + "/out";
+        for (String path : List.of(out, "file:" + out)) {
+            append(1, "parquet", home + "/in");
+            site.readStream()
+                    .schema("id LONG")
+                    .parquet(home + "/in")
+                    .writeStream()
+                    .trigger(Trigger.AvailableNow())
+                    .option("checkpointLocation", home + "/progress")
+                    .start(out)
+                    .awaitTermination();
+            assertEquals(List.of("[0]"), rows(batch(List.of()), "FROM parquet.`" + path + "`"));
         }
     }
 

@@ -26,6 +26,7 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.VariableReference;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -100,6 +101,9 @@ final class ProvenanceDigest extends PlanDigest {
             return addLeaf((LogicalPlan) leaf);
         } else if (part instanceof View view) {
             return addView(view);
+        } else if (part instanceof CollectMetrics observed) {
+            // It changes no row, and has the number of its DataFrame.
+            return add(observed.child());
         } else if (part instanceof SQLFunction function) {
             return addChangeable(List.of(function.exprText(), function.queryText()));
         } else if (part instanceof VariableReference variable) {

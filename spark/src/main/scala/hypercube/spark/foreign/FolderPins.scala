@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.{InMemoryFileIndex, Partitioni
  * one of them may have gone.
  */
 private final class FolderPins(table: ParquetFolder, pins: StoredPins, session: SparkSession) {
-  private val roots = table.listing.rootPaths.map(root => new Path(root.toString))
+  private val roots = table.roots
 
   /** A file that is named by itself is a table of its own. */
   private val folders: Seq[TableFolder] = {
@@ -19,9 +19,11 @@ private final class FolderPins(table: ParquetFolder, pins: StoredPins, session: 
       case listing: PartitioningAwareFileIndex => listing.allFiles().map(_.getPath).toSet
       case _ => Set.empty[Path]
     }
-    roots
+    val named = roots
       .filterNot(root => files(root) && table.isAllOfItsRoot)
-      .map(root => TableFolder.around(if (files(root)) root.getParent else root))
+      .map(root => if (files(root)) root.getParent else root)
+    (named ++ (if (table.isRecursive) files.map(_.getParent) else Nil))
+      .map(TableFolder.around)
       .distinct
       .map(new TableFolder(_, table.hadoopOptions, session))
   }
@@ -44,16 +46,31 @@ private final class FolderPins(table: ParquetFolder, pins: StoredPins, session: 
     val first = FileStamp.of(table.listing)
     val pinned = folders.map(folder => folder -> pinnedIn(folder, first))
     // A catalog caches its listing, and another query may have pinned the folder since this one was analysed.
-    val isBehind = isWholeFolder && pinned.exists { case (_, files) => !files.keySet.subsetOf(first.keySet) }
+    val trees = folders.filter(top => table.isRecursive && roots.contains(top.path)).map(top => top -> top.tree(pins))
+    val missed = (pinned ++ trees).flatMap(_._2.keys).filterNot(first.contains).flatMap(withFoldersAbove).toSet
+    val isBehind = table.view.isEmpty && roots.exists(missed)
+    if (missed.nonEmpty) lateMatches.find(missed).foreach(late => throw changed(late, "added to"))
     if (isBehind) table.listing.refresh()
     val listed = if (isBehind) FileStamp.of(table.listing) else first
-    val added = pinned.flatMap { case (folder, files) => addedTo(folder, files, listed) }.toSet
+    val added = pinned.flatMap { case (folder, files) => addedTo(folder, files, listed) }.toSet ++
+      trees.flatMap { case (top, files) => inLaterSubfolders(top, files.keySet, listed.keySet) }
     requireOlderFiles(listed.keySet, added)
     table.stateWithout(file => added(file) || !listed.contains(file))
   }
 
   private def pinnedIn(folder: TableFolder, listed: Map[Path, FileStamp]): Map[Path, FileStamp] =
-    folder.pinned(pins)(if (isWholeFolder) listed.filter(file => folder.holds(file._1)) else folder.present)
+    folder.pinned(pins)(if (isWholeFolder) listed.filter(file => folder.holds(file._1)) else asWhenMatched(folder))
+
+  private def asWhenMatched(folder: TableFolder): Map[Path, FileStamp] =
+    folder.present.filterNot { case (file, _) => withFoldersAbove(file).exists(lateMatches) }
+
+  /** Those that came after Spark had matched the wildcard. Nothing may ask for them before a folder has been listed. */
+  private lazy val lateMatches: Set[Path] = table.presentMatches.toSet -- roots
+
+  private def inLaterSubfolders(top: TableFolder, pinned: Set[Path], listed: Set[Path]): Set[Path] = {
+    val subfolders = pinned.map(_.getParent)
+    listed.filter(file => !subfolders(file.getParent) && withFoldersAbove(file).contains(top.path))
+  }
 
   /** The listed files that came after the folder's pin. Any other difference fails. */
   private def addedTo(folder: TableFolder, pinned: Map[Path, FileStamp], listed: Map[Path, FileStamp]): Set[Path] = {

@@ -11,6 +11,9 @@ private trait ForeignTable {
   /** The table as the query spells it. That stays the same, whatever is written to the table. */
   def name: String
 
+  /** The name without that of a view which holds the table. PySpark makes those up anew in each run. */
+  def ownName: String = name
+
   /** Whatever else decides the rows that this query gets from one state of the table. */
   def reading: String = ""
 

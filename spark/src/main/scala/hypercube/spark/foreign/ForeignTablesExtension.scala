@@ -21,7 +21,7 @@ final class ForeignTablesExtension extends (SparkSessionExtensions => Unit) {
 
 private final class PinTables(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    ForeignTables.pinned(session, plan, HypercubeSettings.isEnabled(conf))
+    IcebergTable.mendTimeTravel(ForeignTables.pinned(session, plan, HypercubeSettings.isEnabled(conf)))
 }
 
 private final class KeepWrittenPaths(session: SparkSession) extends Rule[LogicalPlan] {

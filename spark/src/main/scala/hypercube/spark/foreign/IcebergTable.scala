@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.connector.catalog.{Identifier, Table, TableCatalog}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
 /**
  * A table of Apache Iceberg. Its state is a snapshot. Renaming or adding a column makes no snapshot, and a new table has
@@ -44,7 +45,6 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
     val snapshot = loaded("snapshotId").toOption
     // A branch has the table's present columns, however it is named. A tag or a snapshot has those of its own time.
     val isHead = latest(table) == relation.table
-    def isAlteredSince(id: Reflected) = table("snapshot", id.value)("schemaId") != table("schema")("schemaId")
     val state = StoredPins.newState().put("table", relation.table.id)
     snapshot.foreach(id => state.put("snapshot", id.as[java.lang.Long]))
     if (increment.nonEmpty || snapshot.forall(id => isHead && isAlteredSince(id)))
@@ -59,6 +59,18 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
       if (state.has("metadata")) describedBy(state.get("metadata").asText) else at(state.get("snapshot").asLong)
     DataSourceV2Relation.create(pinned, relation.catalog, relation.identifier, relation.options)
   }
+
+  /** For time travel outside a night. See [[heldAt]]. */
+  private def withColumnsOfItsTime: Option[DataSourceV2Relation] = for {
+    _ <- loaded.field("timeTravel").toOption
+    snapshot <- loaded("snapshotId").toOption
+    if branch.isEmpty && isAlteredSince(snapshot)
+    // Iceberg calls the copy equal to the table, and Spark replaces no relation by an equal one.
+    options = relation.options.asCaseSensitiveMap.asScala.toMap.updated("hypercube.held", "true")
+  } yield relation.copy(table = at(snapshot.as[java.lang.Long]), options = new CaseInsensitiveStringMap(options.asJava))
+
+  private def isAlteredSince(snapshot: Reflected): Boolean =
+    table("snapshot", snapshot.value)("schemaId") != table("schema")("schemaId")
 
   /** The catalog decides whether case matters, whatever Spark's setting is. */
   private def goesByLowerCaseToo: Boolean = relation.catalog.zip(relation.identifier).exists { case (catalog, own) =>
@@ -119,9 +131,14 @@ private final class IcebergTable private (relation: DataSourceV2Relation) extend
 private object IcebergTable {
   private val SparkTable = "org.apache.iceberg.spark.source.SparkTable"
 
-  def of(plan: LogicalPlan): Option[ForeignTable] = PartialFunction.condOpt(plan) {
+  def of(plan: LogicalPlan): Option[IcebergTable] = PartialFunction.condOpt(plan) {
     case relation: DataSourceV2Relation if relation.identifier.nonEmpty && holdsRows(Reflected(relation.table)) =>
       new IcebergTable(relation)
+  }
+
+  def mendTimeTravel(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries {
+    case relation: DataSourceV2Relation if !PinnedRelations.isPinned(relation) =>
+      of(relation).flatMap(_.withColumnsOfItsTime).getOrElse(relation)
   }
 
   /** The identifier of a path prints only its address in memory. */

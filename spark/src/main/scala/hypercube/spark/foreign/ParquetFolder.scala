@@ -23,14 +23,23 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
 
   private val options = files.options.toSeq.filterNot(_._1.startsWith("hypercube.")).sorted
 
-  private lazy val roots = files.location.rootPaths.toSet
+  private lazy val hadoopSettings = files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
 
-  override def name: String = {
+  /** In full, as its files are named. A stream's listing keeps its folder's path as it was written. */
+  lazy val roots: Seq[Path] = files.location.rootPaths.map { root =>
+    new Path(root.getFileSystem(hadoopSettings).makeQualified(root).toString)
+  }
+
+  private lazy val isRoot = roots.toSet
+
+  override def name: String = ownName + view.fold("")(own => s" of the view $own")
+
+  override def ownName: String = {
     val place = relation.catalogTable
       .map(_.qualifiedName)
       .orElse(writtenPath.map(new Path(_).toString))
       .getOrElse(files.location.rootPaths.mkString(", "))
-    s"Parquet table $place${listingOptions.mkString}${view.fold("")(own => s" of the view $own")}"
+    s"Parquet table $place${listingOptions.mkString}"
   }
 
   def listing: FileIndex = files.location
@@ -39,6 +48,18 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
   def view: Option[String] = files.options.get(ViewListings.Owner)
 
   def hasWildcard: Boolean = relation.catalogTable.isEmpty && writtenPath.exists(_.exists(Wildcards.contains(_)))
+
+  /** What its wildcard matches by now. A view keeps its old matches. */
+  def presentMatches: Seq[Path] =
+    writtenPath.filter(_ => hasWildcard && view.isEmpty).toSeq.flatMap { written =>
+      val pattern = new Path(written)
+      val system = pattern.getFileSystem(hadoopSettings)
+      Option(system.globStatus(system.makeQualified(pattern))).toSeq.flatten.map(_.getPath)
+    }
+
+  def isRecursive: Boolean = files.options.exists { case (option, value) =>
+    option.equalsIgnoreCase("recursiveFileLookup") && value.toBoolean
+  }
 
   /** Whether it asks for all of the files below one path. */
   def isAllOfItsRoot: Boolean = listing.rootPaths.size == 1 && !hasWildcard && listingOptions.isEmpty
@@ -96,7 +117,7 @@ private final class ParquetFolder private (relation: LogicalRelation, files: Had
 
   /** A night's owner can write its pins, and must not reach files by them that the query could not name. */
   private def requireInside(file: Path): Unit = {
-    val isBelowARoot = Iterator.iterate(file)(_.getParent).takeWhile(_ != null).exists(roots)
+    val isBelowARoot = Iterator.iterate(file)(_.getParent).takeWhile(_ != null).exists(isRoot)
     if (!isBelowARoot || file.toUri.getPath.split('/').contains(".."))
       throw LostPin(s"$file has been removed from the $name since the night began.")
   }

@@ -25,14 +25,22 @@ private final class TableFolder(val path: Path, options: Map[String, String], se
       catch { case _: FileNotFoundException => Seq.empty[FileStatus] }
     val (files, folders) = children.filterNot(child => TableFolder.isHidden(child.getPath)).partition(_.isFile)
     val partitions = folders.map(_.getPath).filter(TableFolder.isPartition)
-    val below = new InMemoryFileIndex(session, partitions, options.updated("recursiveFileLookup", "true"), None)
-    FileStamp.of((files ++ below.allFiles()).filter(file => file.getLen > 0 && holds(file.getPath)))
+    FileStamp.of((files ++ allBelow(partitions)).filter(file => file.getLen > 0 && holds(file.getPath)))
   }
+
+  private def allBelow(folders: Seq[Path]): Seq[FileStatus] =
+    new InMemoryFileIndex(session, folders, options.updated("recursiveFileLookup", "true"), None).allFiles()
 
   /** The files that the night first found here, by whichever path. They are stored by their names within the folder. */
   def pinned(pins: StoredPins)(proposal: => Map[Path, FileStamp]): Map[Path, FileStamp] =
-    pins
-      .first(s"Folder $identity")(stateOf(proposal))
+    filesIn(pins.first(s"Folder $identity")(stateOf(proposal)))
+
+  /** The same for a recursive lookup, with the files of all subfolders. */
+  def tree(pins: StoredPins): Map[Path, FileStamp] =
+    filesIn(pins.first(s"Tree $identity")(stateOf(FileStamp.of(allBelow(Seq(path)).filter(_.getLen > 0)))))
+
+  private def filesIn(state: ObjectNode): Map[Path, FileStamp] =
+    state
       .get("files")
       .properties
       .asScala

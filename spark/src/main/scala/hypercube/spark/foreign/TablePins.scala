@@ -58,7 +58,7 @@ private final class TablePins(night: SparkSession, log: PinLog) {
   private def remembered(table: ForeignTable, listing: Any)(pin: SparkSession => JsonNode): State =
     states((table.name, table.reading, listing)) {
       val json = reader.run(pin)
-      State(json, DigestUtils.sha256Hex(table.name + json.toString + table.reading))
+      State(json, DigestUtils.sha256Hex(table.ownName + json.toString + table.reading))
     }
 }
 
