@@ -11,4 +11,4 @@ shorter, but misses `--pairwise`, queries with a metadata column, and every quer
 
 **Test.** `ForeignTablesTest.filtersFindNanAndNegativeZero`, for four formats in and outside a night, and `aFilterOfCachedRowsFindsNan`.
 
-**Cost.** A filter on a `FLOAT` or `DOUBLE` skips no files or row groups, as was already so in the store. That was not timed. Iceberg's own `DELETE`, `UPDATE` and `MERGE` were not examined.
+**Cost.** A filter on a `FLOAT` or `DOUBLE` skips no files or row groups, as was already so in the store. That was not timed. Iceberg's own `DELETE`, `UPDATE` and `MERGE` had the same fault, which [a later check](../checks/resumed-nights-and-loads.md) mended.

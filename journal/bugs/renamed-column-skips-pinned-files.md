@@ -12,4 +12,4 @@ queries with a metadata column, and a cached table can be altered while the nigh
 
 **Test.** `ForeignTablesTest.aRenamedColumnChoosesNoFilesOfAPinnedSnapshot`.
 
-**Cost.** None that is known. Outside a night, time travel to the newest snapshot is Iceberg's own, and keeps the fault.
+**Cost.** None that is known. Outside a night, time travel to the newest snapshot kept the fault until [a later check](../checks/resumed-nights-and-loads.md).

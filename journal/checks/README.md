@@ -27,6 +27,7 @@ How the promises were tested, and what each check found.
 - [Fuzzing what we parse](hostile-bytes.md)
 - [The last check](last-check.md)
 - [Where the documents promised less than the brief](limits-against-the-brief.md)
+- [Trying to break resumed nights, pins, `since` and loads](resumed-nights-and-loads.md)
 - [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [A check of the new writes, splits and clients](writes-and-clients.md)

@@ -31,7 +31,6 @@ The first version took two paths that matched the same one file for a file named
 
 ## Limits
 
-- If a folder is first read by a wildcard or a partition, its pin is taken just after Spark has listed those. A file that arrives in between is missing from that one spelling.
-- With `recursiveFileLookup`, files in subfolders that are no partitions are held only by the pin of that spelling.
+- A file that arrived just as a wildcard was matched, and the subfolders of `recursiveFileLookup`, could give two states until [a check](../checks/resumed-nights-and-loads.md) closed both. A wildcard over several folders still gains a new folder under another spelling.
 - Where an earlier build pinned only a wildcard, a partition, a view or a catalog's partitioned table, the folder is pinned as the resumed night finds it.
 - Spark does not tell whether several paths were wildcards. So a new match among them fails the query, and is not dropped.
