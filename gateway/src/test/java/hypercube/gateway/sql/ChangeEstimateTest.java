@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +16,7 @@ import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,8 +26,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares what a statement shuffles with its first estimate, as the audit log has them. */
 @Tag("slow")
 class ChangeEstimateTest {
-    private static final String IN_A_TRIANGLE =
-            " WHERE a IN (SELECT x.a FROM t x JOIN t y ON y.a = x.b JOIN t z ON z.a = y.b AND z.b = x.a)";
+    private static final String TRIANGLES =
+            "SELECT x.a FROM t x JOIN t y ON y.a = x.b JOIN t z ON z.a = y.b AND z.b = x.a";
+    private static final String IN_A_TRIANGLE = " WHERE a IN (" + TRIANGLES + ")";
+
+    /** The pairs of rows of the larger table. */
+    private static final long FAR_TOO_MANY = 50_000L * 50_000;
 
     @TempDir
     static Path home;
@@ -39,7 +45,11 @@ class ChangeEstimateTest {
         engine = SessionFactory.embedded(home);
         System.clearProperty(GatewaySetting.AUDIT_FILE.key());
         engine.sql("CREATE TABLE t AS SELECT pmod(hash(id), 3000) a, pmod(hash(id, 1), 3000) b FROM range(50000)");
-        engine.sql("CREATE TABLE w AS SELECT id a, 0 flag FROM range(0, 100, 1, 1)");
+    }
+
+    @BeforeEach
+    void fillTarget() {
+        engine.sql("CREATE OR REPLACE TABLE w AS SELECT id a, 0 flag FROM range(0, 100, 1, 1)");
     }
 
     @AfterAll
@@ -55,19 +65,44 @@ class ChangeEstimateTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UPDATE w SET flag = 1", "DELETE FROM w"})
-    @KnownIssue(name = "change-outgrows-first-estimate", failsWith = "over 1.5 times the first estimate")
     void soDoesAChange(String change) throws IOException {
         engine.sql(change + IN_A_TRIANGLE);
         assertFirstEstimateKept();
     }
 
+    @Test
+    void andAMergeWhoseSourceJoins() throws IOException {
+        engine.sql("MERGE INTO w USING (SELECT DISTINCT a FROM (" + TRIANGLES + ")) s ON w.a = s.a"
+                + " WHEN MATCHED THEN UPDATE SET flag = 2 WHEN NOT MATCHED THEN INSERT (a, flag) VALUES (s.a, 3)");
+        JsonNode end = lastEnd();
+        assertTrue(end.get("first_estimated_rows").asLong() > 0, "It has no estimate: " + end);
+        assertTrue(end.get("estimated_rows").asLong() < FAR_TOO_MANY, "The bound says nothing: " + end);
+    }
+
+    @Test
+    @KnownIssue(name = "stored-subqueries-outgrow-first-estimate", failsWith = "over 1.5 times the first estimate")
+    void andAChangeWhoseSubqueriesAreComputedFirst() throws IOException {
+        engine.sql(
+                "UPDATE w SET flag = 1 WHERE a IN (%s GROUP BY x.a) OR a IN (%s GROUP BY x.b) OR a IN (%s GROUP BY y.b)"
+                        .formatted(
+                                TRIANGLES,
+                                TRIANGLES.replace("SELECT x.a", "SELECT x.b"),
+                                TRIANGLES.replace("SELECT x.a", "SELECT y.b")));
+        assertFirstEstimateKept();
+    }
+
     private static void assertFirstEstimateKept() throws IOException {
-        List<String> lines = Files.readAllLines(home.resolve("audit"));
-        JsonNode end = Json.read(lines.get(lines.size() - 1), JsonNode.class);
+        JsonNode end = lastEnd();
         long shuffled = end.path("shuffled_rows").asLong();
+        long first = end.get("first_estimated_rows").asLong();
         assertTrue(shuffled > 0, "No join has ended: " + end);
-        assertTrue(
-                shuffled <= 1.5 * end.get("first_estimated_rows").asLong(),
-                "The rows are over 1.5 times the first estimate: " + end);
+        assertTrue(shuffled <= 1.5 * first, "The rows are over 1.5 times the first estimate: " + end);
+        assertEquals(first, end.get("estimated_rows").asLong(), "The estimate has changed: " + end);
+        assertTrue(first < FAR_TOO_MANY, "The bound says nothing: " + end);
+    }
+
+    private static JsonNode lastEnd() throws IOException {
+        List<String> lines = Files.readAllLines(home.resolve("audit"));
+        return Json.read(lines.get(lines.size() - 1), JsonNode.class);
     }
 }

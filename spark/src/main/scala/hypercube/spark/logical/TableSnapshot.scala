@@ -3,6 +3,7 @@ package hypercube.spark.logical
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
@@ -27,6 +28,15 @@ final case class TableSnapshot(id: String, rows: Long)(
 }
 
 object TableSnapshot {
+  private val Rows: String = "hypercube.rows"
+
+  /** The rows of a table that tells them. One that a statement is changing does, although it is no snapshot. */
+  def statedRows(plan: LogicalPlan): Option[Long] = plan match {
+    case scan: DataSourceV2ScanRelation => statedRows(scan.relation)
+    case relation: DataSourceV2Relation => Option(PlanInternals.tableOf(relation).properties.get(Rows)).map(_.toLong)
+    case _ => None
+  }
+
   def of(plan: LogicalPlan): Option[TableSnapshot] = plan match {
     case scan: DataSourceV2ScanRelation => of(scan.relation)
     case relation: DataSourceV2Relation =>
@@ -34,7 +44,7 @@ object TableSnapshot {
       lazy val origins = RowOrigins.exposedBy(relation)
       for {
         id <- Option(properties.get("hypercube.snapshot"))
-        rows <- Option(properties.get("hypercube.rows"))
+        rows <- Option(properties.get(Rows))
         columns = relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
         if columns.size == relation.table.columns.length
       } yield TableSnapshot(id, rows.toLong)(columns ++ origins.map(_._2), Some(origins.fold(relation)(_._1)))

@@ -9,7 +9,7 @@ import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
 import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{QueryExecution, SQLExecution, SparkPlan}
 
@@ -100,13 +100,18 @@ private[spark] object QueryOwner {
     query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION)
 
   private def of(query: QueryExecution): QueryOwner = {
-    val (optimised, pivoted) = (query.optimizedPlan, PivotValues.unapply(query.analyzed))
+    val (optimised, pivoted) = (runningPart(query), PivotValues.unapply(query.analyzed))
     synchronized(byQuery.getOrElseUpdate(query, new QueryOwner(optimised, pivoted)))
   }
 
   private def withAJoin(execution: Long): Option[QueryExecution] =
     Option(SQLExecution.getQueryExecution(execution)).filter { query =>
-      isOptimised(query) &&
-      RecogniseMultiJoins.appliesTo(query.optimizedPlan) && ShuffleBound.hasJoin(query.optimizedPlan)
+      isOptimised(query) && RecogniseMultiJoins.appliesTo(runningPart(query)) && ShuffleBound.hasJoin(runningPart(query))
     }
+
+  /** A DELETE, UPDATE or MERGE keeps copies of its condition that never run. Its query includes the search for files. */
+  private def runningPart(query: QueryExecution): LogicalPlan = query.optimizedPlan match {
+    case change: RowLevelWrite => change.query
+    case plan => plan
+  }
 }

@@ -72,6 +72,14 @@ record DraftTable(TableDraft draft, StructType schema, Optional<SnapshotTable> s
         return schema;
     }
 
+    /** The statement's estimate needs the number of rows. Without a snapshot's name, the table is never laid out. */
+    @Override
+    public Map<String, String> properties() {
+        return stored.map(table ->
+                        Map.of("hypercube.rows", Long.toString(table.snapshot().rows())))
+                .orElse(Map.of());
+    }
+
     @Override
     public Set<TableCapability> capabilities() {
         return Set.of(TableCapability.BATCH_READ, TableCapability.BATCH_WRITE, TableCapability.TRUNCATE);

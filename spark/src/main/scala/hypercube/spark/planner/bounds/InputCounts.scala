@@ -26,7 +26,7 @@ private[bounds] final class InputCounts(session: SparkSession) {
     case scan: CountedScan => Some(scan.count)
     case Project(_, child) => rows(child)
     case _: Range | _: LocalRelation => plan.maxRows
-    case _ => TableSnapshot.of(plan).map(_.rows).orElse(fullestBucket(plan, Literal(0), 1))
+    case _ => TableSnapshot.statedRows(plan).orElse(fullestBucket(plan, Literal(0), 1))
   }
 
   /**

@@ -136,6 +136,8 @@ private[bounds] final class OutputBound(
       case cube: CubeJoin => boundOf(cube).degrees(key)
       case union: Union => union.children.map(byPosition).reduce(_.plus(_))
       case expand: Expand => all(expand.projections.size * rows(expand.child))
+      case merge: MergeRows =>
+        all(rows(merge.child) * (if (merge.expressions.exists(_.isInstanceOf[MergeRows.Split])) 2 else 1))
       case generate: Generate =>
         all(ofGenerator(generate, rows(generate.child)))
           .and(KeyDegrees.atMost(Unbounded, ofGenerator(generate, ofChild.largest)))

@@ -8,9 +8,12 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.{DataFrame, Dataset, SparkSession}
+import org.apache.spark.sql.connector.catalog.Table
+import org.apache.spark.sql.connector.write.RowLevelOperationTable
 import org.apache.spark.sql.execution.adaptive.BroadcastQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.FileScanRDD
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
 import org.apache.spark.storage.BroadcastBlockId
@@ -43,6 +46,12 @@ object PlanInternals {
 
   /** A session with the same settings, catalogs and views, which can be changed apart from this one. */
   def copyOf(session: SparkSession): SparkSession = session.cloneSession()
+
+  /** The catalog's table, also where Spark has wrapped it for a DELETE, UPDATE or MERGE. */
+  def tableOf(relation: DataSourceV2Relation): Table = relation.table match {
+    case changed: RowLevelOperationTable => changed.table
+    case table => table
+  }
 
   /** The same query, analysed and with none of the later plans. */
   def anew(query: QueryExecution): DataFrame =
