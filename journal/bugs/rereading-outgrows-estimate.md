@@ -6,7 +6,7 @@
 
 **Cause.** There were three. In local mode a cell was dropped as soon as it had been joined. On a cluster it was kept, but a further reader ran wherever Spark put it. And all of it was deleted at the end of each job.
 
-**Fix.** The cells of a join that is read as an RDD are kept in local mode too. `ReaderPlacement` has a further reader decline until it runs where its partition's cells are, and `GatheringLedger` does so for a single cell.
+**Fix.** The cells of a join that is read as an RDD are kept in local mode too. `ReaderPlacement` has a further reader decline until it runs where its partition's cells are, and `GatheringHandler` does so for a single cell.
 A watch holds the join's scratch lease until it is closed, since it is the watch that was told the estimate.
 
 | Option | Verdict |

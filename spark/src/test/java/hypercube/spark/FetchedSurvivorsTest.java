@@ -9,6 +9,7 @@ import hypercube.core.report.QueryReport;
 import hypercube.spark.exec.grid.JoinRdd;
 import hypercube.spark.layout.reduction.SingleCellJoinRdd;
 import hypercube.spark.layout.reduction.SurvivorRdd;
+import hypercube.spark.query.QueryStatsRegistry;
 import hypercube.spark.runtime.DriverRequest;
 import hypercube.spark.runtime.TaskPlace;
 import java.io.IOException;
@@ -113,7 +114,8 @@ class FetchedSurvivorsTest {
     void aTaskThatIsStartedBesideTheCellsLastFetchIsSentToWaitForIt() {
         run(PAIRS, rows -> {
             var ledger = RepeatedLossesTest.find(SingleCellJoinRdd.class, rows).ledger();
-            long cellRows = ledger.report(1, 1, Map.of()).cellRows().get(0);
+            var report = QueryStatsRegistry.current(spark).get().report();
+            long cellRows = report.blocks().get(0).cellRows().get(0);
             var living = executors.ids().stream().sorted().toList();
             var answers = Stream.of("lost", living.get(0), living.get(1))
                     .map(executor -> new DriverRequest.ChargeSurvivors(new TaskPlace(executor, -1), 0, cellRows, 0))

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.layout.KeySelection;
 import hypercube.spark.ledger.FetchReason;
+import hypercube.spark.ledger.JoinProgress;
 import hypercube.spark.ledger.RowEstimate;
 import hypercube.spark.ledger.RowLedger;
 import hypercube.spark.ledger.RowLimit;
@@ -78,6 +79,41 @@ class RowLedgerTest {
         assertEquals("200 rows", refusal.getMessage());
         assertEquals(100, limited.otherRows());
         assertEquals(800, limited.networkBytes());
+    }
+
+    @Test
+    void eachReaderOfABlockHasItsOwnBudgetAndNoneOfItIsOtherRows() {
+        var cell = block(100, true);
+        assertTrue(grantBlock(cell, 1, 150));
+        assertFalse(grantBlock(cell, 1, 1));
+        assertTrue(grantBlock(cell, 2, 100));
+        assertEquals(250, ledger.rowsOf(cell));
+        assertEquals(0, ledger.otherRows());
+        assertTrue(grantBlock(block(100, false), 1, 1000), "No executor can be lost");
+    }
+
+    @Test
+    void aBlockLendsWhatItCanSpareUntilItsLoansAreForgiven() {
+        block(Long.MAX_VALUE, true);
+        var cell = block(100, true);
+        assertTrue(ledger.grant(READER, partitions(0), 650, RECOVERY));
+        assertFalse(ledger.grant(READER, partitions(1), 1, RECOVERY));
+        assertTrue(grantBlock(cell, 1, 100));
+        assertFalse(grantBlock(cell, 1, 50));
+        ledger.forgiveLoans(cell);
+        assertTrue(grantBlock(cell, 1, 50));
+    }
+
+    /** Its estimate is 100 rows. */
+    private JoinProgress block(long keptRows, boolean isEnforced) {
+        var block = new JoinProgress(1);
+        ledger.open(block, 100, keptRows, isEnforced);
+        ledger.follow(block);
+        return block;
+    }
+
+    private boolean grantBlock(JoinProgress block, long reader, long rows) {
+        return ledger.grant(new Work.Block(block, reader), partitions(0), rows, PLANNED);
     }
 
     /** Its estimate is a bound on 300 rows, with its reserve. */

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.report.JoinEstimate
-import hypercube.spark.ledger.{BroadcastLedger, JoinProgress, QueryListener, RowLimit}
+import hypercube.spark.ledger.{BroadcastHandler, FetchReason, JoinProgress, QueryListener, RowLimit, Work}
 import hypercube.spark.logical.{BroadcastBlock, CountedScan, Repeatability, RowBound}
 import hypercube.spark.planner.{BroadcastPlanner, MeasuredSizes}
 import hypercube.spark.runtime.{ClusterModel, DriverRequest, DriverRuntime, ExecutorRuntime, HypercubeConf, TaskPlace}
@@ -21,7 +21,7 @@ import org.apache.spark.util.LongAccumulator
 
 /**
  * Accounts for one run of a [[BroadcastBlock]]. Making it counts the small inputs where they lie, and so gives the
- * estimate. The large input is not looked at. It keeps no reference to the block or the session, and can be cached by them.
+ * estimate. The large input is not looked at.
  */
 private[spark] final class BroadcastExecution(session: SparkSession, block: BroadcastBlock) {
   private val runtime = DriverRuntime.of(session.sparkContext)
@@ -40,12 +40,28 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
     gatherings
   )
 
-  private val ledger = new BroadcastLedger(estimate, rows, bytes, gatherings, runtime.scheduler)
+  @volatile private var handler: Option[BroadcastHandler] = None
 
+  /**
+   * The driver has gathered all small inputs before a task asks for a copy, so the first grant is for both. The block lends
+   * nothing of its budget.
+   */
   def announce(listener: QueryListener): Unit = {
-    runtime.open(id, ledger)
+    // The report outlives the plan, so its functions refer to these values and not to this run.
+    val (ledger, own, copyRows, copyBytes, onDriver) = (listener.ledger, progress, rows, bytes, gatherings)
+    val placing = new BroadcastHandler(runtime.scheduler)(earlier => {
+      val copies = if (earlier == 0) onDriver + 1 else 1
+      ledger.grant(Work.Block(own, reader = 0), Seq(earlier), copies * copyRows.sum, FetchReason.Planned)
+    })
+    handler = Some(placing)
+    ledger.open(progress, estimate.rows, keptRows = Long.MaxValue, isEnforced = true)
+    runtime.open(id, placing)
     if (!isExact) progress.chargesByTasks()
-    progress.estimated(estimate, Some(ledger))
+    progress.countedBy { () =>
+      val (cells, moved) = (placing.copies, ledger.rowsOf(own).max(onDriver * copyRows.sum))
+      JoinProgress.Counts(moved, (onDriver + cells) * copyBytes.sum, cells, copyRows.sum)
+    }
+    progress.estimated(estimate, None)
     listener.follow(progress)
     listener.announce()
   }
@@ -63,7 +79,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
   }
 
   /** The same rows, each of whose tasks first asks leave for its executor to hold the copies. */
-  def charged(streamed: RDD[InternalRow]): RDD[InternalRow] = new BroadcastExecution.ChargedRdd(streamed, id, ledger)
+  def charged(streamed: RDD[InternalRow]): RDD[InternalRow] = new BroadcastExecution.ChargedRdd(streamed, id, handler)
 
   /** Exact for an input that is only scanned and filtered, and otherwise a ceiling. One job counts them all. */
   private def copiedRows(session: SparkSession, copied: Seq[LogicalPlan]): Seq[Long] = {
@@ -100,8 +116,8 @@ private[spark] object BroadcastExecution {
     row
   }
 
-  /** @param ledger lives as long as this does */
-  private final class ChargedRdd(streamed: RDD[InternalRow], account: Int, @transient val ledger: BroadcastLedger)
+  /** @param handler lives as long as this does */
+  private final class ChargedRdd(streamed: RDD[InternalRow], account: Int, @transient val handler: Option[BroadcastHandler])
       extends RDD[InternalRow](streamed) {
     override protected def getPartitions: Array[Partition] = firstParent[InternalRow].partitions
 

@@ -45,7 +45,7 @@ private[spark] final class StageLineage private (
 
   /** Charges the query for moving so many of the rows again, and throws if it cannot afford that. */
   def charge(movedRows: Long): Unit = for (own <- recipe)
-    if (!own.listener.grant(Work.StoredRows(rows.id), rows.partitions.indices, movedRows, FetchReason.Recovery))
+    if (!own.listener.ledger.grant(Work.StoredRows(rows.id), rows.partitions.indices, movedRows, FetchReason.Recovery))
       throw exhausted
 
   /** Has a task that waits for a table of these rows give its slot back, if such tasks have left none to compute them in. */
@@ -132,11 +132,11 @@ private[spark] object StageLineage {
     val inQuery = QueryScopes.of(context).forLater(query)
     def compute(missed: Int): Unit = inQuery { scope =>
       val lost = (rows.lostPartitions :+ missed).distinct
-      if (!listener.grant(Work.StoredRows(rows.id), lost, rows.rowsMovedToStore(lost), FetchReason.Recovery))
+      if (!listener.ledger.grant(Work.StoredRows(rows.id), lost, rows.rowsMovedToStore(lost), FetchReason.Recovery))
         throw exhausted
       // This waits for the end of the first run, which renews the budgets of its joins.
       Lineage.of(chunks).collect { case leased: LeasedRdd => leased.lease }.foreach(scope.hold)
-      if (!listener.setAside(JoinRdd.takeRenewedRows(chunks))) throw exhausted
+      if (!listener.ledger.setAside(JoinRdd.takeRenewedRows(chunks))) throw exhausted
       context.setLocalProperty(Property, lineage.id.toString)
       begin(scope)
       rows.storeAgain(chunks, lost)

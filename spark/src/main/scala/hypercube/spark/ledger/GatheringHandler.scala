@@ -14,13 +14,15 @@ import hypercube.spark.runtime.{
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
- * Grants the fetches of survivors that one task gathers. Executors keep what they have fetched, and a task that would fetch
+ * Places the fetches of survivors that one task gathers. Executors keep what they have fetched, and a task that would fetch
  * it a third time is sent to one of them. So only their loss, or a task's own error, can use up the two fetches that an
  * estimate pays for.
  *
  * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
+ * @param grant is asked before each fetch, with the reader, the input and its rows
  */
-private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: SparkSchedulerState)
+private[spark] final class GatheringHandler(mayBeLost: Boolean, scheduler: SparkSchedulerState)(
+    grant: (Long, Int, Long) => Boolean)
     extends RequestHandler {
 
   /** If a task's own failures use up the reserve, the first of them says more than that. */
@@ -58,11 +60,10 @@ private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: Sp
   private var detours = 0
   private var isRedirecting = false
 
-  /** Charges a fetch unless it would pass 1.5 times the estimate, and says whether it did. */
-  protected def charge(reader: Long, input: Int, rows: Long): Boolean
+  @volatile private var endedBytes: Long = 0
 
-  /** Is told of each fetch that has ended. */
-  protected def fetched(bytes: Long): Unit = ()
+  /** Of the fetches that have ended. */
+  def fetchedBytes: Long = endedBytes
 
   override def answer(request: DriverRequest): Any = synchronized {
     request match {
@@ -84,7 +85,7 @@ private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: Sp
         if (!served(reader) && redirector.redirect(task, holders)) false
         // A third fetch of one input would take what is in reserve for the others.
         else if (earlier >= 2 && redirect(task, holders)) false
-        else if (charge(reader, input, rows)) {
+        else if (grant(reader, input, rows)) {
           served += reader
           fetches((reader, input)) += 1
           fetchers(input) += task.executor
@@ -96,7 +97,7 @@ private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: Sp
         }
       case DriverRequest.CellFetched(input, bytes, executor, isKept) =>
         accepted()
-        fetched(bytes)
+        endedBytes += bytes
         fetchers(input) -= executor
         if (isKept) keepers(input) += executor
       case DriverRequest.CellFailed(executor, reader, cause, isInTheData) =>
@@ -116,8 +117,8 @@ private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: Sp
     visited.toSet
   }
 
-  /** For a ledger whose readers cannot be told from those of the next run. */
-  protected def forgetReaders(): Unit = synchronized(Seq(failures, dataErrors, fetches).foreach(_.clear()))
+  /** For readers that cannot be told from those of the next run, as outside a cell. */
+  def forgetReaders(): Unit = synchronized(Seq(failures, dataErrors, fetches).foreach(_.clear()))
 
   private def redirect(task: TaskPlace, executors: Set[String]): Boolean = {
     val isSent = detours < GatheringHandler.MostDetours && redirector.redirect(task, executors)
@@ -134,6 +135,6 @@ private[spark] abstract class GatheringHandler(mayBeLost: Boolean, scheduler: Sp
 
 private[ledger] object GatheringHandler {
 
-  /** Two ledgers of one task may want it on different executors, and would send it to and fro for ever. */
+  /** Two handlers of one task may want it on different executors, and would send it to and fro for ever. */
   private val MostDetours = 32
 }

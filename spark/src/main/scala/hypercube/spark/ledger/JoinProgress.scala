@@ -1,10 +1,11 @@
 package hypercube.spark.ledger
 
-import java.util.LinkedHashMap
+import java.util.{Collections, LinkedHashMap}
 
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{JoinEstimate, JoinReport}
+import hypercube.core.schedule.JoinStageScheduler
 
 /** The phase, estimate and timings of one join. It holds no object of Spark's, so a report can outlive the query. */
 final class JoinProgress(round: Int) {
@@ -12,7 +13,8 @@ final class JoinProgress(round: Int) {
   private var current = "survey"
   private var sinceNanos = System.nanoTime
   private var planned: Option[JoinEstimate] = None
-  private var ledger: Option[JoinLedger] = None
+  private var grid: Option[JoinStageScheduler] = None
+  private var counts: () => JoinProgress.Counts = () => JoinProgress.Counts()
   private var reduction = (0L, 0)
   private var remoteFraction = 0.0
   private var overheadBytes = 0L
@@ -35,17 +37,19 @@ final class JoinProgress(round: Int) {
   def fraction: Double = synchronized(current) match {
     case "survey" => 0
     case "plan" | "turn" | "map" => 0.3
-    case "join" => 0.5 + 0.5 * synchronized(ledger).fold(1.0)(_.progress)
+    case "join" => 0.5 + 0.5 * synchronized(grid).fold(0.0)(_.progress)
     case _ => 1
   }
 
   def report: Option[JoinReport] = {
-    val (estimate, counted, millis) = synchronized((planned, ledger, millisSoFar))
-    estimate.map { block =>
-      val none = java.util.List.of[java.lang.Long]()
-      counted.fold(new JoinReport(block.workers, round, 0, 0, none, none, millis, java.util.List.of()))(
-        _.report(block.workers, round, millis))
+    val (estimate, scheduler, count, millis) = synchronized((planned, grid, counts, millisSoFar))
+    def withoutGrid(workers: Int) = {
+      val now = count()
+      def ofEachCell(figure: java.lang.Long) = Collections.nCopies(now.cells, figure)
+      val (cellRows, cellMillis) = (ofEachCell(now.cellRows), ofEachCell(millis.getOrDefault("join", 0L)))
+      new JoinReport(workers, round, now.rows, now.bytes, cellRows, cellMillis, millis, now.events.asJava)
     }
+    estimate.map(block => scheduler.fold(withoutGrid(block.workers))(_.report(block.workers, round, millis)))
   }
 
   /** A single cell's join lasts as long as its query, whose report is published before either has ended. */
@@ -68,8 +72,8 @@ final class JoinProgress(round: Int) {
     rows
   }
 
-  /** As [[JoinLedger.lend]]. */
-  private[spark] def lend(rows: Long): Long = synchronized(ledger).fold(0L)(_.lend(rows))
+  /** A grid gives up to so many rows of its retry budget to the query's other fetches, and returns how many. */
+  private[spark] def lend(rows: Long): Long = synchronized(grid).fold(0L)(_.lend(rows))
 
   /** For a round whose estimate may be loose, so that it must not be held against a limit. */
   private[spark] def chargesByTasks(): Unit = synchronized { isCharged = true }
@@ -88,8 +92,22 @@ final class JoinProgress(round: Int) {
   private[spark] def fetched(millis: Long): Unit =
     synchronized(phaseMillis.merge("fetch, summed over tasks", millis, (sum, more) => sum + more))
 
-  private[spark] def estimated(estimate: JoinEstimate, counted: Option[JoinLedger]): Unit = synchronized {
+  private[spark] def estimated(estimate: JoinEstimate, scheduler: Option[JoinStageScheduler]): Unit = synchronized {
     planned = Some(estimate)
-    ledger = counted
+    grid = scheduler
   }
+
+  /** For a block that moves rows without a grid. `count` must not refer to the block's plan. */
+  private[spark] def countedBy(count: () => JoinProgress.Counts): Unit = synchronized { counts = count }
+}
+
+private[spark] object JoinProgress {
+
+  /** What a block without a grid has moved so far. Each of its cells has the same rows. */
+  final case class Counts(
+      rows: Long = 0,
+      bytes: Long = 0,
+      cells: Int = 0,
+      cellRows: Long = 0,
+      events: Seq[JoinReport.Event] = Nil)
 }

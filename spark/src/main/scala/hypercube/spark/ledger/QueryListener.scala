@@ -6,6 +6,9 @@ import org.apache.spark.sql.classic.SparkSession
 /** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
+  /** Unlike the listener, this may be kept by what outlives the query. */
+  private[spark] def ledger: RowLedger
+
   /** Is charged for rows before they move. A round's are charged when it is announced. */
   private[spark] def limit: RowLimit
 
@@ -47,12 +50,6 @@ trait QueryListener {
 
   /** The copies that this thread's statement has reckoned with, if its estimate is a bound. */
   private[spark] def boundCopies: Option[MostCopies]
-
-  /** As [[RowLedger.grant]]. */
-  private[spark] def grant(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean
-
-  /** Keeps so many rows for blocks that run again, which count them as they move. False if they cannot be afforded. */
-  private[spark] def setAside(blockRows: Long): Boolean
 
   /** Counts rows that moved outside the cube without a grant. A negative number takes back a part of a grant. */
   def moved(otherRows: Long): Unit

@@ -11,15 +11,15 @@ import hypercube.core.report.{QueryEstimate, ScanEstimate}
 import hypercube.core.report.RetryBudgetExhaustedException
 
 /**
- * Holds the rows that a query moves to 1.5 times its estimate. It counts those outside the query's blocks. Each block holds
- * itself to 1.5 times its own estimate, and what the rest of the estimate cannot pay for is borrowed from the blocks.
+ * Holds the rows that a query moves to 1.5 times its estimate. Each block has a budget of 1.5 times its own estimate, and
+ * what the rest of the estimate cannot pay for is borrowed from the blocks. A grid's budget is kept by its scheduler.
  *
- * Nothing is refused before a fault, and nor is a second fetch of the planned rows. Those can pass the estimate only by a
+ * Outside the blocks nothing is refused before a fault, and nor is a second fetch of the planned rows. Those can pass the estimate only by a
  * mistake in a bound, which must not make a query impossible to run, or one loss fatal.
  *
  * @param statements None unless the query is watched
  */
-private[spark] final class RowLedger(val limit: RowLimit, val statements: Option[QueryLedger]) {
+private[spark] final class RowLedger(private var limit: RowLimit, val statements: Option[QueryLedger]) {
   private val followed: AtomicReference[Vector[JoinProgress]] = new AtomicReference(Vector.empty)
   private val rowsAfterJoins: AtomicReference[RowEstimate] = new AtomicReference(RowEstimate.Zero)
   @volatile private var hasTold: Boolean = false
@@ -27,6 +27,7 @@ private[spark] final class RowLedger(val limit: RowLimit, val statements: Option
   /** By operator. */
   private val exchangeRows: mutable.Map[Int, Long] = mutable.Map.empty
   private val grantedPartitions: mutable.Map[Work, mutable.BitSet] = mutable.Map.empty
+  private val budgets: mutable.Map[JoinProgress, RowLedger.Budget] = mutable.Map.empty
   private val limitedShuffles, storedShuffles: mutable.Set[Int] = mutable.Set.empty
   private var counted, planned, unplanned, borrowed: Long = 0L
   private var hasMetAFault: Boolean = false
@@ -48,6 +49,7 @@ private[spark] final class RowLedger(val limit: RowLimit, val statements: Option
         if (isGranted) exchangeRows(exchange.operator) = rows
         isGranted
       }
+    case Work.Block(block, reader) => synchronized(budgets(block).take(reader, rows))
     case _ =>
       withTerms { terms =>
         val earlier = grantedPartitions.getOrElseUpdate(work, mutable.BitSet.empty)
@@ -99,6 +101,23 @@ private[spark] final class RowLedger(val limit: RowLimit, val statements: Option
     followed.updateAndGet(_ :+ block)
     statement.foreach(_.follow(block))
   }
+
+  /**
+   * Gives a block without a grid its budget.
+   *
+   * @param keptRows are never lent, since the block has yet to fetch them
+   * @param isEnforced if not, as where no executor can be lost, a second fetch is no retry and is only counted
+   */
+  def open(block: JoinProgress, estimatedRows: Long, keptRows: Long, isEnforced: Boolean): Unit =
+    synchronized(budgets(block) = new RowLedger.Budget((1.5 * estimatedRows).toLong, keptRows, isEnforced))
+
+  def rowsOf(block: JoinProgress): Long = synchronized(budgets(block).rows)
+
+  /** The query that has borrowed is over. Until then it may run the block again, for a stage that it has lost. */
+  def forgiveLoans(block: JoinProgress): Unit = synchronized(budgets(block).lent = 0)
+
+  /** Lets go of the limit, whose callback may refer to a plan. A block's handler keeps the ledger until that plan's end. */
+  def close(): Unit = synchronized { limit = RowLimit.none }
 
   /** Takes back a block that has moved no row. */
   def forget(block: JoinProgress): Unit = followed.updateAndGet(_.diff(Seq(block)))
@@ -161,7 +180,7 @@ private[spark] final class RowLedger(val limit: RowLimit, val statements: Option
   private def covers(rows: Long, isWithinTwoFetches: Boolean, terms: RowLedger.Terms): Boolean = {
     def lacking = counted + rows - (1.5 * terms.estimatedRows).floor.toLong - borrowed
     isWithinTwoFetches || {
-      for (block <- terms.blocks if lacking > 0) borrowed += block.lend(lacking)
+      for (block <- terms.blocks if lacking > 0) borrowed += budgets.get(block).fold(block.lend(lacking))(_.lend(lacking))
       lacking <= 0
     }
   }
@@ -174,4 +193,24 @@ private object RowLedger {
 
   /** @param estimatedRows the part of the query's estimate that is no block's */
   private final case class Terms(estimatedRows: Long, blocks: Seq[JoinProgress])
+
+  /** Is guarded by its ledger's lock. */
+  private final class Budget(mostRows: Long, keptRows: Long, isEnforced: Boolean) {
+    private val byReader: mutable.Map[Long, Long] = mutable.Map.empty[Long, Long].withDefaultValue(0L)
+    var lent: Long = 0
+
+    def rows: Long = byReader.values.sum
+
+    def take(reader: Long, more: Long): Boolean = {
+      val isGranted = !isEnforced || byReader(reader) + more <= mostRows - lent
+      if (isGranted) byReader(reader) += more
+      isGranted
+    }
+
+    def lend(wanted: Long): Long = {
+      val spared = wanted.min(mostRows - lent - rows.max(keptRows)).max(0)
+      lent += spared
+      spared
+    }
+  }
 }

@@ -35,6 +35,14 @@ private[spark] object Work {
    */
   final case class Shards(run: AnyRef, atom: Int, keys: KeySelection) extends Work
 
+  /**
+   * The inputs of a block that has no grid: a single cell's survivors, or the copies of a broadcast block's small inputs.
+   * They are paid from the block's own budget.
+   *
+   * @param reader has a budget of its own, since a program may read a block's RDD many times
+   */
+  final case class Block(block: JoinProgress, reader: Long) extends Work
+
   /** Survivors that one task gathers outside any cell, by the numbers of their scans. `run` is as in [[Shards]]. */
   final case class Lookups(run: AnyRef) extends Work
 }

@@ -23,6 +23,9 @@ final class BroadcastBlock(
     grid: => CubeJoin)
     extends ReplaceableBlock {
 
+  /** The `BroadcastExecution` of a package above this one. It is guarded by this block, and ends with it. */
+  private[spark] var latestRun: Option[AnyRef] = None
+
   /** The same block on a grid, from which it can be planned anew. */
   lazy val onAGrid: CubeJoin = grid
 

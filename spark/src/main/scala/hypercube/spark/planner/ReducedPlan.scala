@@ -77,7 +77,7 @@ private[planner] object ReducedPlan {
       def asProbes = joins
         .filter(_ => ledger.isEmpty)
         .flatMap(_.asProbes(open, inputs))
-        .tapEach(_ => survivors.probeIn(open.block, inputs))
+        .tapEach(_ => survivors.probeIn(open.block, inputs.map(new RowSpread().likelyRows(_).toLong)))
         .headOption
       lazy val folded = joins.flatMap(_.withHopsJoined(open, inputs)).filter(ledger.isEmpty || !_.mayFailEarly)
       def multiway = folded.fold(reduced(open, open.block, children, children.indices.map(Seq(_)), ledger)) { own =>

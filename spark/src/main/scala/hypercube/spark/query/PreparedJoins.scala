@@ -83,8 +83,6 @@ private[spark] object PreparedJoins {
   /** The way to a block's rows, or Spark's joins if it has met an error in its inputs. */
   private type Prepared = Either[QueryExecution, () => RDD[InternalRow]]
 
-  private val latestRuns = mutable.WeakHashMap.empty[BroadcastBlock, BroadcastExecution]
-
   /** Says that the reduced plan's blocks will run in place of those of the query's own. */
   def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = {
     val (before, after) = (blocksOf(written), blocksOf(reduced))
@@ -137,7 +135,7 @@ private[spark] object PreparedJoins {
     for (all <- QueryOwner.current(session).map(_.blocks))
       QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _))
     val current = block.synchronized {
-      synchronized(latestRuns.get(block)).filter(run => input.forall(run.claim)).getOrElse {
+      block.latestRun.collect { case run: BroadcastExecution => run }.filter(run => input.forall(run.claim)).getOrElse {
         val run = announce(session, block)
         input.foreach(run.claim)
         run
@@ -150,7 +148,7 @@ private[spark] object PreparedJoins {
   private def announce(session: SparkSession, block: BroadcastBlock): BroadcastExecution = {
     val run = new BroadcastExecution(session, block)
     run.announce(QueryStatsRegistry.listener(session))
-    synchronized(latestRuns(block) = run)
+    block.synchronized { block.latestRun = Some(run) }
     run
   }
 

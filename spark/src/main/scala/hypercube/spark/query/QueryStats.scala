@@ -10,7 +10,6 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report._
 import hypercube.spark.ledger.{
-  FetchReason,
   JoinProgress,
   LayoutBudget,
   MostCopies,
@@ -92,10 +91,13 @@ final class QueryStats private[spark] (
       holdings.foreach(_.foreach(_.close()))
       holdings = None
     }
+    ledger.close()
     onClose()
   }
 
   private[spark] object listener extends QueryListener {
+    override private[spark] def ledger: RowLedger = QueryStats.this.ledger
+
     override private[spark] def limit: RowLimit = rowLimit
 
     override private[spark] def layouts: LayoutBudget = layoutBudget
@@ -137,11 +139,6 @@ final class QueryStats private[spark] (
     override def hasEstimate: Boolean = ledger.statement.exists(_.isTold)
 
     override private[spark] def boundCopies: Option[MostCopies] = ledger.statement.flatMap(_.boundCopies)
-
-    override private[spark] def grant(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean =
-      ledger.grant(work, partitions, rows, reason)
-
-    override private[spark] def setAside(rows: Long): Boolean = ledger.setAside(rows)
 
     override def moved(rows: Long): Unit = ledger.moved(rows)
 

@@ -1,5 +1,7 @@
 package hypercube.spark.exec.cell
 
+import scala.jdk.CollectionConverters._
+
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.report.JoinEstimate
@@ -7,7 +9,7 @@ import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.grid.MultiwayJoinExecution
 import hypercube.spark.layout.InputScans
 import hypercube.spark.layout.reduction.{ReducedInput, SingleCellJoinRdd, SurvivorRows, SurvivorScan, Survivors}
-import hypercube.spark.ledger.{JoinProgress, QueryListener, SingleCellLedger}
+import hypercube.spark.ledger.{FetchReason, GatheringHandler, JoinProgress, QueryListener, Work}
 import hypercube.spark.logical.{GroupedOutput, JoinSource, MultiJoin}
 import hypercube.spark.logical.scans.OpenBlock
 import hypercube.spark.runtime.{ExecutorCommand, HypercubeConf}
@@ -111,18 +113,22 @@ private[spark] final class SingleCellBlock private[spark] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] = {
-    val estimate = this.estimate
-    val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost, runtime.scheduler)
-    runtime.open(account.ledger, ledger)
+    val (estimate, ledger, events) = (this.estimate, listener.ledger, survivors.service.events)
+    val handler = new GatheringHandler(mayBeLost, runtime.scheduler)((reader, input, rows) =>
+      ledger.grant(Work.Block(progress, reader), Seq(input), rows, FetchReason.Planned))
+    ledger.open(progress, estimate.rows, keptRows = estimate.workerRowsMax, isEnforced = mayBeLost)
+    runtime.open(account.ledger, handler)
     listener.follow(progress)
-    progress.estimated(estimate, Some(ledger))
+    progress.countedBy(() =>
+      JoinProgress.Counts(ledger.rowsOf(progress), handler.fetchedBytes, 1, estimate.workerRowsMax, events.asScala.toSeq))
+    progress.estimated(estimate, None)
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
     val loans = new ScratchLease
-    loans.onRelease(ledger.forgetLoans())
+    loans.onRelease(ledger.forgiveLoans(progress))
     scope.root.hold(loans)
     if (mayBeLost || conf.isReadAsRdd) survivors.lease.onRelease {
-      runtime.tell(ledger.drop(), ExecutorCommand.Drop(account.ledger))
+      runtime.tell(handler.drop(), ExecutorCommand.Drop(account.ledger))
     }
     () => {
       val running = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
@@ -134,7 +140,7 @@ private[spark] final class SingleCellBlock private[spark] (
       val join =
         SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))
       val inputs = sources.map(inOnePartition(session, _))
-      val joined = new SingleCellJoinRdd(inputs, account.copy(rows = unreduced.sum), join, ledger)
+      val joined = new SingleCellJoinRdd(inputs, account.copy(rows = unreduced.sum), join, handler)
       progress.enter("join")
       joined
     }

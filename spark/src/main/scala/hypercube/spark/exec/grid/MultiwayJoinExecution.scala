@@ -10,7 +10,7 @@ import hypercube.core.schedule.{JoinStageScheduler, RoundLease}
 import hypercube.core.shuffle.TileSchema
 import hypercube.core.stats.StatisticsCollector
 import hypercube.spark.layout.reduction.{ReducedInput, SurvivorRows}
-import hypercube.spark.ledger.{JoinLedger, JoinProgress, QueryListener, RowLimit}
+import hypercube.spark.ledger.{JoinProgress, QueryListener, RowLimit}
 import hypercube.spark.logical.scans.{OpenedPlan, ScanOfTable}
 import hypercube.spark.logical.{GroupedOutput, MultiJoin}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime, ExecutorCommand, HypercubeConf}
@@ -196,7 +196,7 @@ private[spark] final class MultiwayJoinExecution(
         room.place(plan, mapped, planned.capacity, survivors, () => round.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
       progress.spreadOver(planned.capacity.machines)
-      progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))
+      progress.estimated(estimate, Some(joinScheduler))
       new Ready(plan, pass, mapped, room.breakableRows(mapped, planned.capacity), joinScheduler)
     }
   }

@@ -5,7 +5,7 @@ import hypercube.core.tile.ColumnarRows
 import hypercube.core.vector.RowBatch
 import hypercube.spark.exec.cell.{CellAccount, SingleCellJoin}
 import hypercube.spark.layout.SurvivorSet
-import hypercube.spark.ledger.SingleCellLedger
+import hypercube.spark.ledger.GatheringHandler
 import hypercube.spark.runtime.UnorderedRdd
 import hypercube.spark.runtime.columnar.Batches
 import hypercube.spark.runtime.scope.{LeasedRdd, ScratchLease}
@@ -45,7 +45,7 @@ private[reduction] final class SurvivorRdd(
     reading: SurvivorReading,
     @transient private val groups: Seq[(ShardGroup, Option[String])],
     @transient val service: SurvivorService,
-    @transient val ledger: Option[LookupHandler],
+    @transient val ledger: Option[GatheringHandler],
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
     with UnorderedRdd[ColumnarRows]
@@ -108,7 +108,7 @@ private[spark] final class SingleCellJoinRdd(
     inputs: Seq[RDD[ColumnarRows]],
     unreduced: CellAccount,
     join: SingleCellJoin,
-    @transient val ledger: SingleCellLedger)
+    @transient val ledger: GatheringHandler)
     extends RDD[InternalRow](inputs.head.context, inputs.map(new OneToOneDependency(_)))
     with UnorderedRdd[InternalRow] {
 

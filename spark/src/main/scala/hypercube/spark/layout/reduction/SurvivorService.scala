@@ -1,6 +1,6 @@
 package hypercube.spark.layout.reduction
 
-import java.util.concurrent.CompletableFuture
+import java.util.concurrent.{CompletableFuture, CopyOnWriteArrayList}
 
 import scala.collection.mutable
 import scala.util.{Failure, Success, Try}
@@ -22,13 +22,13 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
   private var latest: Option[CompletableFuture[ReductionRun]] = Some(CompletableFuture.completedFuture(first))
   private var budget = new LayoutBudget
   private var listener: Option[QueryListener] = None
-  private var noted = Vector.empty[JoinReport.Event]
   private var hasEstimate = false
 
   /** Stands for the plan's present run, in the query's ledger. */
   private var planRun: AnyRef = new Object
 
-  def events: Seq[JoinReport.Event] = synchronized(noted)
+  /** A report keeps these, and not the service, which may refer to a plan. */
+  val events: java.util.List[JoinReport.Event] = new CopyOnWriteArrayList[JoinReport.Event]
 
   /** Rows that tasks fetch outside any block are charged to this listener. */
   def reportTo(query: QueryListener): Unit = {
@@ -46,7 +46,7 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
 
   private def grant(work: AnyRef => Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean =
     synchronized((listener, hasEstimate, planRun)) match {
-      case (Some(query), true, run) => query.grant(work(run), partitions, rows, reason)
+      case (Some(query), true, run) => query.ledger.grant(work(run), partitions, rows, reason)
       case (query, _, _) =>
         query.foreach(_.moved(rows))
         true
@@ -74,7 +74,7 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
         run.generation.cutOff(reason, Seq(executor))
       }
     case DriverRequest.ChargeShards(atom, keys, shards, rows) =>
-      val cause = if (events.nonEmpty) FetchReason.Recovery else FetchReason.Placement
+      val cause = if (events.isEmpty) FetchReason.Placement else FetchReason.Recovery
       if (grant(Work.Shards(_, atom, keys), shards, rows, cause)) ()
       else {
         val reason = "Fetching the rows of a lost executor once more would shuffle over 1.5 times the estimate"
@@ -101,9 +101,9 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {
-          noted :+= new JoinReport.Event(
+          events.add(new JoinReport.Event(
             System.currentTimeMillis,
-            "The layout was lost, and the query is reduced again")
+            "The layout was lost, and the query is reduced again"))
         }
         latest = Some(reduction.run(budget))
         None

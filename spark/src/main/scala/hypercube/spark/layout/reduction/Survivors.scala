@@ -4,16 +4,16 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
+import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.cell.CellAccount
 import hypercube.spark.layout.{KeyPlacement, ShardPartitioning}
-import hypercube.spark.ledger.{JoinProgress, ProbedBlock, QueryListener}
+import hypercube.spark.ledger.{GatheringHandler, JoinProgress, QueryListener}
 import hypercube.spark.logical.MultiJoin
 import hypercube.spark.logical.scans.NumberedScan
 import hypercube.spark.runtime.{DriverRuntime, ExecutorCommand}
 import hypercube.spark.runtime.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition, UnknownPartitioning}
 
 /** What a reduction has left of a query's scans, and the ways for tasks to read it. Atoms are numbered as in its plan. */
@@ -59,8 +59,19 @@ private[spark] final class Survivors private[spark] (
   /** The blocks that run as probes, which have no operator of their own to tell of them. */
   @volatile private[spark] var probed = Vector.empty[JoinProgress]
 
-  private[spark] def probeIn(block: MultiJoin, inputs: Seq[LogicalPlan]): Unit = {
-    val progress = ProbedBlock.progress(block, inputs, assignment.members)
+  /**
+   * Its exchanges and copies count their own rows.
+   *
+   * @param likelyRows by atom
+   */
+  private[spark] def probeIn(block: MultiJoin, likelyRows: Seq[Long]): Unit = {
+    val atoms = block.query.atoms.asScala.zip(likelyRows).map { case (atom, rows) =>
+      new JoinEstimate.AtomEstimate(atom.name, java.util.List.of(), rows, 0)
+    }
+    val note = "There is no grid: the largest input probes the others. The rows that move for that count as other rows."
+    val (executors, shares, notes) = (assignment.members, java.util.Map.of[String, Integer](), java.util.List.of(note))
+    val progress = new JoinProgress(block.round)
+    progress.estimated(new JoinEstimate(executors, executors, shares, atoms.asJava, 0, 0, 0, 0, 0, notes), None)
     lease.onRelease(progress.enter("done"))
     probed :+= progress
   }
@@ -75,11 +86,16 @@ private[spark] final class Survivors private[spark] (
     scanOf(scan, atom, rdd(atom, reading, Seq(ShardGroup(shards)), lookup.map(_._2)), SinglePartition)
   }
 
-  private def openLookup(scan: NumberedScan, atom: Int): (CellAccount, LookupHandler) = {
-    val (id, ledger) = (runtime.scheduler.newShuffleId(), new LookupHandler(service, runtime.scheduler))
-    runtime.open(id, ledger)
-    lease.onRelease(runtime.tell(ledger.drop(), ExecutorCommand.Drop(id)))
-    (CellAccount(id, None, mayBeLost = true, scan.number, counts(atom).rows), ledger)
+  private def openLookup(scan: NumberedScan, atom: Int): (CellAccount, GatheringHandler) = {
+    val (id, granting) = (runtime.scheduler.newShuffleId(), service)
+    val lookups =
+      new GatheringHandler(mayBeLost = true, runtime.scheduler)((_, input, rows) => granting.grantLookup(input, rows))
+    runtime.open(id, lookups)
+    lease.onRelease {
+      lookups.forgetReaders()
+      runtime.tell(lookups.drop(), ExecutorCommand.Drop(id))
+    }
+    (CellAccount(id, None, mayBeLost = true, scan.number, counts(atom).rows), lookups)
   }
 
   /**
@@ -146,7 +162,7 @@ private[spark] final class Survivors private[spark] (
       atom: Int,
       reading: SurvivorReading,
       groups: Seq[ShardGroup],
-      ledger: Option[LookupHandler] = None): RDD[ColumnarRows] = {
+      ledger: Option[GatheringHandler] = None): RDD[ColumnarRows] = {
     val located = groups.map { group =>
       group -> group.shards.headOption.filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0).map {
         shard =>
