@@ -8,7 +8,7 @@ after an error in a key. A reduced query that was refused ran again as it was wr
 **Cause.** The gateway compared the limit with the sum of the blocks' estimates, and nothing else that moves rows had one. The refusal was an
 exception like any other, so the engine could catch it.
 
-**Fix.** Whatever moves rows charges them to the query's `RowLimit` first, once they have been counted.
+**Fix.** Whatever moves rows charges them to the limit in the query's `RowLedger` first, once they have been counted.
 
 | Rows | Are charged |
 |---|---|

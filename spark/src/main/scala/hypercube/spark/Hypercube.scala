@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.core.schedule.{QueryLease, Scheduler}
-import hypercube.spark.ledger.RowLimit
+import hypercube.spark.ledger.{QueryLedger, RowLedger}
 import hypercube.spark.planner.{MeasuredSizes, QueryReducer}
 import hypercube.spark.planner.rules.StageChoice
 import hypercube.spark.query.{
@@ -112,7 +112,7 @@ object Hypercube {
    * of its rows move, and again with each block that is planned later; if it throws, the query fails with that exception.
    */
   def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate]): QueryStats =
-    QueryStatsRegistry.watch(session, onEstimate, RowLimit.none)
+    watch(session, onEstimate, Long.MaxValue, _ => ())
 
   /**
    * The same, with a limit on all the rows that are moved. `refuse` hears the total before the rows that would pass the
@@ -123,7 +123,7 @@ object Hypercube {
       onEstimate: Consumer[QueryEstimate],
       limitRows: Long,
       refuse: LongConsumer): QueryStats =
-    QueryStatsRegistry.watch(session, onEstimate, new RowLimit(limitRows, refuse.accept))
+    QueryStatsRegistry.watch(session, onEstimate, new RowLedger(Some(new QueryLedger(session.sparkContext)), limitRows, refuse.accept))
 
   /**
    * Makes one query of all that this thread runs until the result is closed, for a program that will not run those

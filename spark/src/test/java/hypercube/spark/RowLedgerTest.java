@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
 import hypercube.core.layout.KeySelection;
 import hypercube.spark.ledger.FetchReason;
 import hypercube.spark.ledger.JoinProgress;
 import hypercube.spark.ledger.RowEstimate;
 import hypercube.spark.ledger.RowLedger;
-import hypercube.spark.ledger.RowLimit;
 import hypercube.spark.ledger.Work;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,7 @@ class RowLedgerTest {
     private static final Work READER = new Work.ShuffleReader(new Right<>(1));
     private static final Work SHARDS = new Work.Shards("first run", 0, KeySelection.ORDINARY);
 
-    private final RowLedger ledger = told(RowLimit.none());
+    private final RowLedger ledger = told(Long.MAX_VALUE);
 
     @Test
     void tasksThatRunSideBySideShareOneBudget() {
@@ -70,9 +70,7 @@ class RowLedgerTest {
 
     @Test
     void aShuffleIsHeldAgainstTheLimitOnceAndBeforeItIsCounted() {
-        var limited = told(new RowLimit(150, total -> {
-            throw new IllegalStateException(total + " rows");
-        }));
+        var limited = told(150);
         for (int planning = 0; planning < 2; planning++) limited.grantOrFail(new Work.Shuffle(1, false), 100, 800);
         var refusal = assertThrows(
                 IllegalStateException.class, () -> limited.grantOrFail(new Work.Shuffle(2, false), 100, 800));
@@ -104,6 +102,16 @@ class RowLedgerTest {
         assertTrue(grantBlock(cell, 1, 50));
     }
 
+    @Test
+    void aTaskIsHeldAgainstTheLimitOnceAndAlsoAfterTheWatchHasClosed() {
+        var limited = told(150);
+        var sent = new Work.SentByTasks(1);
+        for (int attempt = 0; attempt < 2; attempt++) assertTrue(limited.grant(sent, partitions(0), 100, PLANNED));
+        assertEquals(0, limited.otherRows());
+        limited.close();
+        assertThrows(CodedException.class, () -> limited.grant(sent, partitions(1), 100, PLANNED));
+    }
+
     /** Its estimate is 100 rows. */
     private JoinProgress block(long keptRows, boolean isEnforced) {
         var block = new JoinProgress(1);
@@ -117,8 +125,10 @@ class RowLedgerTest {
     }
 
     /** Its estimate is a bound on 300 rows, with its reserve. */
-    private static RowLedger told(RowLimit limit) {
-        var ledger = new RowLedger(limit, Option.empty());
+    private static RowLedger told(long limitRows) {
+        var ledger = new RowLedger(Option.empty(), limitRows, total -> {
+            throw new IllegalStateException(total + " rows");
+        });
         ledger.addRowsAfterJoins(RowEstimate.exactly(400));
         ledger.commit();
         return ledger;

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.report.JoinEstimate
-import hypercube.spark.ledger.{BroadcastHandler, FetchReason, JoinProgress, QueryListener, RowLimit, Work}
+import hypercube.spark.ledger.{BroadcastHandler, ChargedRdd, FetchReason, JoinProgress, QueryListener, RowLedger, Work}
 import hypercube.spark.logical.{BroadcastBlock, CountedScan, Repeatability, RowBound}
 import hypercube.spark.planner.{BroadcastPlanner, MeasuredSizes}
 import hypercube.spark.runtime.{ClusterModel, DriverRequest, DriverRuntime, ExecutorRuntime, HypercubeConf, TaskPlace}
@@ -73,13 +73,13 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
   def claim(input: Int): Boolean = synchronized(gathered.add(input))
 
   /** A small input, counted on its way to the driver. */
-  def counted(input: RDD[InternalRow], limit: RowLimit): RDD[InternalRow] = {
-    val charged = if (isExact) input else limit.chargedByTasks(input, runtime.cluster.movesToAll)(_ => 1)
+  def counted(input: RDD[InternalRow], ledger: RowLedger): RDD[InternalRow] = {
+    val charged = if (isExact) input else ChargedRdd.of(ledger, input, runtime.cluster.movesToAll)(_ => 1)
     BroadcastExecution.counted(charged, rows, bytes)
   }
 
   /** The same rows, each of whose tasks first asks leave for its executor to hold the copies. */
-  def charged(streamed: RDD[InternalRow]): RDD[InternalRow] = new BroadcastExecution.ChargedRdd(streamed, id, handler)
+  def charged(streamed: RDD[InternalRow]): RDD[InternalRow] = new BroadcastExecution.PlacedRdd(streamed, id, handler)
 
   /** Exact for an input that is only scanned and filtered, and otherwise a ceiling. One job counts them all. */
   private def copiedRows(session: SparkSession, copied: Seq[LogicalPlan]): Seq[Long] = {
@@ -117,7 +117,7 @@ private[spark] object BroadcastExecution {
   }
 
   /** @param handler lives as long as this does */
-  private final class ChargedRdd(streamed: RDD[InternalRow], account: Int, @transient val handler: Option[BroadcastHandler])
+  private final class PlacedRdd(streamed: RDD[InternalRow], account: Int, @transient val handler: Option[BroadcastHandler])
       extends RDD[InternalRow](streamed) {
     override protected def getPartitions: Array[Partition] = firstParent[InternalRow].partitions
 

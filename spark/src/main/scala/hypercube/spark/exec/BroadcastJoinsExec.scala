@@ -27,7 +27,7 @@ final case class BroadcastInputExec(child: SparkPlan)(@transient private val blo
   override protected def doExecute(): RDD[InternalRow] =
     PreparedJoins
       .broadcast(session, block, Some(index))
-      .counted(child.execute(), QueryStatsRegistry.listener(session).limit)
+      .counted(child.execute(), QueryStatsRegistry.listener(session).ledger)
 
   override protected def withNewChildInternal(other: SparkPlan): SparkPlan = copy(child = other)(block, index)
 

@@ -6,11 +6,8 @@ import org.apache.spark.sql.classic.SparkSession
 /** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
-  /** Unlike the listener, this may be kept by what outlives the query. */
+  /** Is asked before rows move. Unlike the listener, it may be kept by what outlives the query. */
   private[spark] def ledger: RowLedger
-
-  /** Is charged for rows before they move. A round's are charged when it is announced. */
-  private[spark] def limit: RowLimit
 
   /** Is asked before the query uses a building of a layout. */
   private[spark] def layouts: LayoutBudget

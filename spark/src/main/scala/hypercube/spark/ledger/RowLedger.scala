@@ -7,8 +7,8 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{QueryEstimate, ScanEstimate}
-import hypercube.core.report.RetryBudgetExhaustedException
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.report.{QueryEstimate, RetryBudgetExhaustedException, ScanEstimate}
 
 /**
  * Holds the rows that a query moves to 1.5 times its estimate. Each block has a budget of 1.5 times its own estimate, and
@@ -17,9 +17,13 @@ import hypercube.core.report.RetryBudgetExhaustedException
  * Outside the blocks nothing is refused before a fault, and nor is a second fetch of the planned rows. Those can pass the estimate only by a
  * mistake in a bound, which must not make a query impossible to run, or one loss fatal.
  *
+ * A second sum is held against a user's limit. It has blocks at their estimates and no recovery. A bound is never in it, so
+ * a loose one refuses nobody.
+ *
  * @param statements None unless the query is watched
+ * @param refuse is given the total that would pass the limit. It must stop the query, and throw
  */
-private[spark] final class RowLedger(private var limit: RowLimit, val statements: Option[QueryLedger]) {
+private[spark] final class RowLedger(val statements: Option[QueryLedger], limitRows: Long, @volatile private var refuse: Long => Unit) {
   private val followed: AtomicReference[Vector[JoinProgress]] = new AtomicReference(Vector.empty)
   private val rowsAfterJoins: AtomicReference[RowEstimate] = new AtomicReference(RowEstimate.Zero)
   @volatile private var hasTold: Boolean = false
@@ -33,7 +37,7 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
   private var hasMetAFault: Boolean = false
 
   private val exchangeBytes: TrieMap[Int, Long] = TrieMap.empty
-  private val otherBytes, laidOutRows: AtomicLong = new AtomicLong
+  private val otherBytes, laidOutRows, limitedRows: AtomicLong = new AtomicLong
 
   /**
    * Counts rows that are about to move, and returns true; or refuses them, and counts nothing. It throws if they would
@@ -50,6 +54,10 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
         isGranted
       }
     case Work.Block(block, reader) => synchronized(budgets(block).take(reader, rows))
+    case _: Work.SentByTasks =>
+      val isFirst = synchronized(partitions.forall(grantedPartitions.getOrElseUpdate(work, mutable.BitSet.empty).add))
+      holdToLimit(if (isFirst) rows else 0)
+      true
     case _ =>
       withTerms { terms =>
         val earlier = grantedPartitions.getOrElseUpdate(work, mutable.BitSet.empty)
@@ -63,6 +71,14 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
   def grantOrFail(exchange: Work.Exchange, rows: Long, networkBytes: Long): Unit = {
     if (!grant(exchange, Nil, rows, FetchReason.Planned)) throw spentOnRecovery
     exchangeBytes(exchange.operator) = networkBytes
+  }
+
+  def hasLimit: Boolean = limitRows < Long.MaxValue
+
+  /** For rows that have been counted and have yet to move. It throws if they would pass the limit. */
+  def holdToLimit(rows: Long): Unit = {
+    val total = limitedRows.addAndGet(rows)
+    if (total > limitRows) refuse(total)
   }
 
   /** Keeps so many rows for blocks that run again, which count them as they move. False if they cannot be afforded. */
@@ -116,8 +132,8 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
   /** The query that has borrowed is over. Until then it may run the block again, for a stage that it has lost. */
   def forgiveLoans(block: JoinProgress): Unit = synchronized(budgets(block).lent = 0)
 
-  /** Lets go of the limit, whose callback may refer to a plan. A block's handler keeps the ledger until that plan's end. */
-  def close(): Unit = synchronized { limit = RowLimit.none }
+  /** Lets go of the program's callback, since a plan may keep the ledger. The limit still holds for that plan's tasks. */
+  def close(): Unit = refuse = RowLedger.refuseWithoutWatch
 
   /** Takes back a block that has moved no row. */
   def forget(block: JoinProgress): Unit = followed.updateAndGet(_.diff(Seq(block)))
@@ -131,7 +147,7 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
   def commit(): Unit = {
     statement.foreach(_.enforce())
     if (!withTerms(take(0, FetchReason.Planned, _))) throw spentOnRecovery
-    limit.charge(blocks.map(_.takeCharge()).sum)
+    holdToLimit(blocks.map(_.takeCharge()).sum)
     hasTold = true
   }
 
@@ -151,7 +167,7 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
   private def chargeAhead(exchange: Work.Exchange, rows: Long): Unit = exchange match {
     case Work.Shuffle(operator, feedsAJoin) =>
       if (feedsAJoin) statement.foreach(_.spend(operator, rows))
-      limit.charge(if (synchronized(limitedShuffles.add(operator))) rows else 0)
+      holdToLimit(if (synchronized(limitedShuffles.add(operator))) rows else 0)
     case Work.Copies(operator) => if (rows > 0) statement.foreach(_.spend(operator, rows))
   }
 
@@ -189,7 +205,13 @@ private[spark] final class RowLedger(private var limit: RowLimit, val statements
     "So many rows have been fetched again that the query's next step would pass 1.5 times its estimate. Run it again.")
 }
 
-private object RowLedger {
+private[spark] object RowLedger {
+
+  /** For work that has no limit and tells no estimate. */
+  def unwatched: RowLedger = new RowLedger(None, Long.MaxValue, refuseWithoutWatch)
+
+  private def refuseWithoutWatch(rows: Long): Unit =
+    throw new CodedException(ErrorCode.FORBIDDEN, f"The query would shuffle at least $rows%,d rows, which is over its limit.")
 
   /** @param estimatedRows the part of the query's estimate that is no block's */
   private final case class Terms(estimatedRows: Long, blocks: Seq[JoinProgress])

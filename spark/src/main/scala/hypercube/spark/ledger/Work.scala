@@ -43,6 +43,12 @@ private[spark] object Work {
    */
   final case class Block(block: JoinProgress, reader: Long) extends Work
 
+  /**
+   * Rows that tasks compute and send on at once, by the tasks' partitions. They count only against the query's limit, and a
+   * partition that is computed again after a fault does not count again.
+   */
+  final case class SentByTasks(account: Int) extends Work
+
   /** Survivors that one task gathers outside any cell, by the numbers of their scans. `run` is as in [[Shards]]. */
   final case class Lookups(run: AnyRef) extends Work
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.{SameRowsRdd, StageLineage}
-import hypercube.spark.ledger.QueryListener
+import hypercube.spark.ledger.{ChargedRdd, QueryListener}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import hypercube.spark.runtime.columnar.BatchRows
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
@@ -93,7 +93,7 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
     val first = QueryScopes.of(session.sparkContext).apart { own =>
       begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
-      val charged = listener.limit.chargedForStoring(source.getOrElse(chunks))
+      val charged = ChargedRdd.forStoring(listener.ledger, source.getOrElse(chunks))
       ReplicatedRdd.backedBy(source, charged, ClusterModel.of(session.sparkContext).canLoseExecutors, scope.onDiscard)(
         _.size)
     }

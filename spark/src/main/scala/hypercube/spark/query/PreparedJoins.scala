@@ -184,7 +184,7 @@ private[spark] object PreparedJoins {
         cube.block match {
           case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
           case block =>
-            new MultiwayJoinExecution(session, part, block, conf, progress, limit = listener.limit)
+            new MultiwayJoinExecution(session, part, block, conf, progress, ledger = listener.ledger)
               .prepare(cube.totals, listener)
         }
       })

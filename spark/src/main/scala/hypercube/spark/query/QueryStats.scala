@@ -13,11 +13,9 @@ import hypercube.spark.ledger.{
   JoinProgress,
   LayoutBudget,
   MostCopies,
-  QueryLedger,
   QueryListener,
   ReductionProgress,
   RowLedger,
-  RowLimit,
   ShuffleReads,
   Work
 }
@@ -29,11 +27,9 @@ import org.apache.spark.sql.classic.SparkSession
 final class QueryStats private[spark] (
     onEstimate: Consumer[QueryEstimate],
     onClose: () => Unit,
-    rowLimit: RowLimit = RowLimit.none,
-    statements: Option[QueryLedger] = None,
+    private[spark] val ledger: RowLedger = RowLedger.unwatched,
     isAside: Boolean = false)
     extends AutoCloseable {
-  private[spark] val ledger: RowLedger = new RowLedger(rowLimit, statements)
   private var reductions = Vector.empty[ReductionProgress]
   private val reducedPlans = mutable.Map.empty[LogicalPlan, LogicalPlan]
   private var fallbacks = Vector.empty[String]
@@ -46,7 +42,7 @@ final class QueryStats private[spark] (
   private val waits = new AtomicInteger
 
   /** The leases that closing lets go of. None if nobody will close this, or somebody has. */
-  private var holdings: Option[List[AutoCloseable]] = statements.map(_ => Nil)
+  private var holdings: Option[List[AutoCloseable]] = ledger.statements.map(_ => Nil)
 
   def report(): QueryReport = new QueryReport(
     estimate,
@@ -98,8 +94,6 @@ final class QueryStats private[spark] (
   private[spark] object listener extends QueryListener {
     override private[spark] def ledger: RowLedger = QueryStats.this.ledger
 
-    override private[spark] def limit: RowLimit = rowLimit
-
     override private[spark] def layouts: LayoutBudget = layoutBudget
 
     override private[spark] def holdWhileWatched(lease: ScratchLease): Unit = {
@@ -121,7 +115,7 @@ final class QueryStats private[spark] (
 
     override def unreported[T](session: SparkSession)(work: => T): T = QueryStatsRegistry.aside(session)(work)
 
-    override def canTellEstimate: Boolean = statements.forall(_.executions.nonEmpty)
+    override def canTellEstimate: Boolean = ledger.statements.forall(_.executions.nonEmpty)
 
     override def announce(): Unit = if (!ledger.statement.exists(_.isEstimating)) tell()
 
@@ -152,7 +146,7 @@ final class QueryStats private[spark] (
 
   /** Notes what will run for a plan whose reduction is over, which may be the plan itself. */
   private[spark] def reduced(written: LogicalPlan, decided: LogicalPlan): Unit =
-    if (statements.isDefined) synchronized(reducedPlans(written) = decided)
+    if (ledger.statements.isDefined) synchronized(reducedPlans(written) = decided)
 
   private[spark] def reductionOf(written: LogicalPlan): Option[LogicalPlan] = synchronized(reducedPlans.get(written))
 

@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.exec.{BroadcastInputExec, CountedLoopExec, CountedProductExec}
-import hypercube.spark.ledger.{QueryLedger, QueryListener, RowLimit, Work}
+import hypercube.spark.ledger.{QueryListener, RowLedger, Work}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.scope.SessionLocal
@@ -40,7 +40,7 @@ private[spark] object QueryStatsRegistry {
   def watch(
       session: SparkSession,
       onEstimate: Consumer[QueryEstimate],
-      limit: RowLimit,
+      ledger: RowLedger,
       isAside: Boolean = false): QueryStats = {
     val context = session.sparkContext
     val (id, outer) = (UUID.randomUUID.toString, context.getLocalProperty(Property))
@@ -48,8 +48,7 @@ private[spark] object QueryStatsRegistry {
       new QueryStats(
         onEstimate,
         () => if (open.remove(id).isDefined) context.setLocalProperty(Property, outer),
-        limit,
-        Option.unless(isAside)(new QueryLedger(context)),
+        ledger,
         isAside)
     if (synchronized(heard.put(context, ()).isEmpty)) {
       val fetches = new RepeatedFetches(context, own => Option(own.getProperty(Property)).flatMap(open.get))
@@ -76,7 +75,7 @@ private[spark] object QueryStatsRegistry {
 
   /** For `work` that plans a query and does not run it. It leaves no trace, and reduces nothing. */
   def aside[T](session: SparkSession)(work: => T): T = {
-    val hidden = watch(session, _ => (), RowLimit.none, isAside = true)
+    val hidden = watch(session, _ => (), RowLedger.unwatched, isAside = true)
     try work
     finally {
       hidden.close()

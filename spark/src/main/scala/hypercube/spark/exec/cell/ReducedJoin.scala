@@ -73,7 +73,7 @@ private[spark] final class GridBlock private[spark] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] =
-    new MultiwayJoinExecution(session, scope, this, conf, progress, direct, listener.limit, survivors)
+    new MultiwayJoinExecution(session, scope, this, conf, progress, direct, listener.ledger, survivors)
       .prepare(totals, listener)
 }
 

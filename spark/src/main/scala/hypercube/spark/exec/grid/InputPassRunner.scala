@@ -14,7 +14,7 @@ import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.{SameRowsRdd, StageLineage}
 import hypercube.spark.layout.InputScans
 import hypercube.spark.layout.reduction.ReducedInput
-import hypercube.spark.ledger.RowLimit
+import hypercube.spark.ledger.{ChargedRdd, RowLedger}
 import hypercube.spark.logical.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
 import hypercube.spark.query.QueryStatsRegistry
 import hypercube.spark.runtime.{
@@ -48,7 +48,7 @@ private[grid] final class InputPassRunner(
     round: Int,
     block: MultiJoin,
     reduced: Map[Int, ReducedInput],
-    limit: RowLimit)
+    ledger: RowLedger)
     extends InputScanner {
   private final class OpenedSource(val scan: RDD[ColumnarRows], val caching: InputCaching) {
 
@@ -216,7 +216,7 @@ private[grid] final class InputPassRunner(
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
       val stored =
-        ReplicatedRdd.of(limit.chargedForStoring(scan), runtime.cluster.canLoseExecutors, scope.onDiscard)(_.size)
+        ReplicatedRdd.of(ChargedRdd.forStoring(ledger, scan), runtime.cluster.canLoseExecutors, scope.onDiscard)(_.size)
       for (query <- QueryStatsRegistry.current(session)) StageLineage.of(stored, scan, scope, query.listener)(_ => ())
       new OpenedSource(stored, InputCaching.BySpark)
     } else {

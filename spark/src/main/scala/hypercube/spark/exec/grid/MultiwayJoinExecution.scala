@@ -10,7 +10,7 @@ import hypercube.core.schedule.{JoinStageScheduler, RoundLease}
 import hypercube.core.shuffle.TileSchema
 import hypercube.core.stats.StatisticsCollector
 import hypercube.spark.layout.reduction.{ReducedInput, SurvivorRows}
-import hypercube.spark.ledger.{JoinProgress, QueryListener, RowLimit}
+import hypercube.spark.ledger.{JoinProgress, QueryListener, RowLedger}
 import hypercube.spark.logical.scans.{OpenedPlan, ScanOfTable}
 import hypercube.spark.logical.{GroupedOutput, MultiJoin}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime, ExecutorCommand, HypercubeConf}
@@ -38,7 +38,7 @@ private[spark] final class MultiwayJoinExecution(
     conf: HypercubeConf,
     progress: JoinProgress,
     reduced: Map[Int, ReducedInput] = Map.empty,
-    limit: RowLimit = RowLimit.none,
+    ledger: RowLedger = RowLedger.unwatched,
     survivors: SurvivorRows = SurvivorRows.Zero) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
@@ -47,7 +47,7 @@ private[spark] final class MultiwayJoinExecution(
   private val lease = new ScratchLease
   scope.hold(lease)
 
-  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, reduced, limit)
+  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, reduced, ledger)
   lease.onRelease {
     inputs.release()
     runtime.askAll(ExecutorCommand.Drop(id), MultiwayJoinExecution.DropTimeout)

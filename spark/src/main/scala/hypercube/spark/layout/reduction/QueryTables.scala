@@ -102,7 +102,7 @@ private[spark] object QueryTables {
     laidOut.synchronized {
       val known = laidOut.getOrElse(shared, Nil)
       known.find(table => (table.layout eq layout) && table.copies.serves(copies)).getOrElse {
-        listener.limit.charge(rows.rows * copies.keys.size)
+        listener.ledger.holdToLimit(rows.rows * copies.keys.size)
         laidOut(shared) = new TemporaryTable(layout, copies, rows, shared.lineage) :: known
         laidOut(shared).head
       }

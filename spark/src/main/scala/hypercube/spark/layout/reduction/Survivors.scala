@@ -52,7 +52,7 @@ private[spark] final class Survivors private[spark] (
   def useFor(scope: QueryScope, listener: QueryListener): Unit = {
     scope.hold(lease)
     service.reportTo(listener)
-    listener.limit.charge(gatheredRows)
+    listener.ledger.holdToLimit(gatheredRows)
     probed.foreach(_.enter("join"))
   }
 

@@ -1,6 +1,6 @@
 package hypercube.spark.exec.vector.joining
 
-import hypercube.spark.ledger.QueryListener
+import hypercube.spark.ledger.{ChargedRdd, QueryListener}
 import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec}
 import org.apache.spark.broadcast.Broadcast
@@ -24,7 +24,7 @@ final case class CopiedRowsExec(child: SparkPlan)(@transient private val query: 
     val (listener, cluster) = (query(), ClusterModel.of(sparkContext))
     listener.awaitEstimate(session)
     val (types, copies) = (output.map(_.dataType), cluster.movesToAll)
-    val batches = listener.limit.chargedByTasks(BatchRows.batchesOf(execute(), types), copies)(_.size)
+    val batches = ChargedRdd.of(listener.ledger, BatchRows.batchesOf(execute(), types), copies)(_.size)
     val packed = PackedBatches.collect(batches, types)
     listener.copied(
       id,

@@ -1,6 +1,6 @@
 package hypercube.spark.exec.vector.joining
 
-import hypercube.spark.ledger.QueryListener
+import hypercube.spark.ledger.{ChargedRdd, QueryListener}
 import hypercube.spark.logical.CountedScan
 import hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec}
 import org.apache.spark.rdd.RDD
@@ -54,7 +54,7 @@ final case class RecursionExec(output: Seq[Attribute], @transient loop: UnionLoo
     val plan = PlanInternals.physical(session, LocalLimit(Literal(allowedRows.max(1)), term))
     val types = term.output.map(_.dataType)
     query().awaitEstimate(session)
-    val batches = query().limit.chargedByTasks(BatchRows.batchesOf(plan.execute(), types), 1)(_.size)
+    val batches = ChargedRdd.of(query().ledger, BatchRows.batchesOf(plan.execute(), types), 1)(_.size)
     val rows = PackedBatches.collect(batches, types, allowedRows.toLong)
     query().moved(rows.count)
     rows
