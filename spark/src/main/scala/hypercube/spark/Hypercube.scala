@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.core.schedule.{QueryLease, Scheduler}
-import hypercube.spark.ledger.{QueryLedger, RowLedger}
+import hypercube.spark.ledger.RowLedger
 import hypercube.spark.planner.{MeasuredSizes, QueryReducer}
 import hypercube.spark.planner.rules.StageChoice
 import hypercube.spark.query.{
@@ -123,7 +123,7 @@ object Hypercube {
       onEstimate: Consumer[QueryEstimate],
       limitRows: Long,
       refuse: LongConsumer): QueryStats =
-    QueryStatsRegistry.watch(session, onEstimate, new RowLedger(Some(new QueryLedger(session.sparkContext)), limitRows, refuse.accept))
+    QueryStatsRegistry.watch(session, onEstimate, new RowLedger(Some(session.sparkContext), limitRows, refuse.accept))
 
   /**
    * Makes one query of all that this thread runs until the result is closed, for a program that will not run those

@@ -117,7 +117,10 @@ private[spark] object BroadcastExecution {
   }
 
   /** @param handler lives as long as this does */
-  private final class PlacedRdd(streamed: RDD[InternalRow], account: Int, @transient val handler: Option[BroadcastHandler])
+  private final class PlacedRdd(
+      streamed: RDD[InternalRow],
+      account: Int,
+      @transient val handler: Option[BroadcastHandler])
       extends RDD[InternalRow](streamed) {
     override protected def getPartitions: Array[Partition] = firstParent[InternalRow].partitions
 

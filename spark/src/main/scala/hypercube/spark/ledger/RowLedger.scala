@@ -9,6 +9,8 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.report.{QueryEstimate, RetryBudgetExhaustedException, ScanEstimate}
+import org.apache.spark.SparkContext
+import org.apache.spark.sql.execution.SQLExecution
 
 /**
  * Holds the rows that a query moves to 1.5 times its estimate. Each block has a budget of 1.5 times its own estimate, and
@@ -20,13 +22,19 @@ import hypercube.core.report.{QueryEstimate, RetryBudgetExhaustedException, Scan
  * A second sum is held against a user's limit. It has blocks at their estimates and no recovery. A bound is never in it, so
  * a loose one refuses nobody.
  *
- * @param statements None unless the query is watched
+ * @param watchedIn None unless the query is watched
  * @param refuse is given the total that would pass the limit. It must stop the query, and throw
  */
-private[spark] final class RowLedger(val statements: Option[QueryLedger], limitRows: Long, @volatile private var refuse: Long => Unit) {
+private[spark] final class RowLedger(
+    watchedIn: Option[SparkContext],
+    limitRows: Long,
+    @volatile private var refuse: Long => Unit) {
   private val followed: AtomicReference[Vector[JoinProgress]] = new AtomicReference(Vector.empty)
   private val rowsAfterJoins: AtomicReference[RowEstimate] = new AtomicReference(RowEstimate.Zero)
   @volatile private var hasTold: Boolean = false
+
+  /** By SQL execution. A watch follows a query, or each statement of a script. */
+  private val statements: TrieMap[Long, StatementLedger] = TrieMap.empty
 
   /** By operator. */
   private val exchangeRows: mutable.Map[Int, Long] = mutable.Map.empty
@@ -138,8 +146,17 @@ private[spark] final class RowLedger(val statements: Option[QueryLedger], limitR
   /** Takes back a block that has moved no row. */
   def forget(block: JoinProgress): Unit = followed.updateAndGet(_.diff(Seq(block)))
 
+  def isWatched: Boolean = watchedIn.isDefined
+
+  /** The SQL executions that this thread works for, the outermost first. None unless the query is watched. */
+  def executions: Seq[Long] = Seq(SQLExecution.EXECUTION_ROOT_ID_KEY, SQLExecution.EXECUTION_ID_KEY)
+    .flatMap(name => watchedIn.flatMap(context => Option(context.getLocalProperty(name))))
+    .map(_.toLong)
+
   /** The one that this thread works for. */
-  def statement: Option[StatementLedger] = statements.flatMap(_.current)
+  def statement: Option[StatementLedger] = executions.flatMap(statements.get).headOption
+
+  def statementOf(execution: Long): StatementLedger = statements.getOrElseUpdate(execution, new StatementLedger)
 
   def addRowsAfterJoins(bound: RowEstimate): Unit = rowsAfterJoins.updateAndGet(_ + bound)
 
@@ -154,7 +171,8 @@ private[spark] final class RowLedger(val statements: Option[QueryLedger], limitR
   def estimate(fallbacks: Seq[String], scans: Seq[ScanEstimate]): QueryEstimate = {
     val estimated = blocks.flatMap(block => block.estimate.map(block -> _))
     val rows = estimated.toMap.transform((_, block) => block.rows)
-    val bound = statements.flatMap(_.beyond(rows)).map(_ + RowEstimate.exactly(rows.values.sum.toDouble))
+    val beyondBlocks = statements.values.flatMap(_.beyond(rows)).reduceOption(_ + _)
+    val bound = beyondBlocks.map(_ + RowEstimate.exactly(rows.values.sum.toDouble))
     new QueryEstimate(
       estimated.map(_._2).asJava,
       fallbacks.asJava,
@@ -196,7 +214,8 @@ private[spark] final class RowLedger(val statements: Option[QueryLedger], limitR
   private def covers(rows: Long, isWithinTwoFetches: Boolean, terms: RowLedger.Terms): Boolean = {
     def lacking = counted + rows - (1.5 * terms.estimatedRows).floor.toLong - borrowed
     isWithinTwoFetches || {
-      for (block <- terms.blocks if lacking > 0) borrowed += budgets.get(block).fold(block.lend(lacking))(_.lend(lacking))
+      for (block <- terms.blocks if lacking > 0)
+        borrowed += budgets.get(block).fold(block.lend(lacking))(_.lend(lacking))
       lacking <= 0
     }
   }
@@ -211,7 +230,9 @@ private[spark] object RowLedger {
   def unwatched: RowLedger = new RowLedger(None, Long.MaxValue, refuseWithoutWatch)
 
   private def refuseWithoutWatch(rows: Long): Unit =
-    throw new CodedException(ErrorCode.FORBIDDEN, f"The query would shuffle at least $rows%,d rows, which is over its limit.")
+    throw new CodedException(
+      ErrorCode.FORBIDDEN,
+      f"The query would shuffle at least $rows%,d rows, which is over its limit.")
 
   /** @param estimatedRows the part of the query's estimate that is no block's */
   private final case class Terms(estimatedRows: Long, blocks: Seq[JoinProgress])

@@ -81,11 +81,11 @@ private[spark] object QueryOwner {
    */
   def awaitEstimate(session: SparkSession): Unit = for {
     stats <- QueryStatsRegistry.current(session)
-    ledger <- stats.ledger.statements if !ledger.current.exists(_.isTold)
+    ledger = stats.ledger if !ledger.statement.exists(_.isTold)
     (execution, query) <- ledger.executions.flatMap(id => withAJoin(id).map(id -> _)).headOption
   } QueryScopes
     .of(session.sparkContext)
-    .inQuery(of(query).tellEstimate(session, stats, ledger.open(execution), hasNoRoot(query), _))
+    .inQuery(of(query).tellEstimate(session, stats, ledger.statementOf(execution), hasNoRoot(query), _))
 
   /** Only a [[QueryExec]] reduces a plan. A command that is a leaf may yet plan its query. */
   private def hasNoRoot(query: QueryExecution): Boolean =
@@ -106,7 +106,8 @@ private[spark] object QueryOwner {
 
   private def withAJoin(execution: Long): Option[QueryExecution] =
     Option(SQLExecution.getQueryExecution(execution)).filter { query =>
-      isOptimised(query) && RecogniseMultiJoins.appliesTo(runningPart(query)) && ShuffleBound.hasJoin(runningPart(query))
+      isOptimised(query) && RecogniseMultiJoins.appliesTo(runningPart(query)) && ShuffleBound.hasJoin(
+        runningPart(query))
     }
 
   /** A DELETE, UPDATE or MERGE keeps copies of its condition that never run. Its query includes the search for files. */

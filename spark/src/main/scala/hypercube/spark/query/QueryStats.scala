@@ -42,7 +42,7 @@ final class QueryStats private[spark] (
   private val waits = new AtomicInteger
 
   /** The leases that closing lets go of. None if nobody will close this, or somebody has. */
-  private var holdings: Option[List[AutoCloseable]] = ledger.statements.map(_ => Nil)
+  private var holdings: Option[List[AutoCloseable]] = Option.when(ledger.isWatched)(Nil)
 
   def report(): QueryReport = new QueryReport(
     estimate,
@@ -115,7 +115,7 @@ final class QueryStats private[spark] (
 
     override def unreported[T](session: SparkSession)(work: => T): T = QueryStatsRegistry.aside(session)(work)
 
-    override def canTellEstimate: Boolean = ledger.statements.forall(_.executions.nonEmpty)
+    override def canTellEstimate: Boolean = !ledger.isWatched || ledger.executions.nonEmpty
 
     override def announce(): Unit = if (!ledger.statement.exists(_.isEstimating)) tell()
 
@@ -146,7 +146,7 @@ final class QueryStats private[spark] (
 
   /** Notes what will run for a plan whose reduction is over, which may be the plan itself. */
   private[spark] def reduced(written: LogicalPlan, decided: LogicalPlan): Unit =
-    if (ledger.statements.isDefined) synchronized(reducedPlans(written) = decided)
+    if (ledger.isWatched) synchronized(reducedPlans(written) = decided)
 
   private[spark] def reductionOf(written: LogicalPlan): Option[LogicalPlan] = synchronized(reducedPlans.get(written))
 

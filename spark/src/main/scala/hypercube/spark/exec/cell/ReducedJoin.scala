@@ -120,7 +120,12 @@ private[spark] final class SingleCellBlock private[spark] (
     runtime.open(account.ledger, handler)
     listener.follow(progress)
     progress.countedBy(() =>
-      JoinProgress.Counts(ledger.rowsOf(progress), handler.fetchedBytes, 1, estimate.workerRowsMax, events.asScala.toSeq))
+      JoinProgress.Counts(
+        ledger.rowsOf(progress),
+        handler.fetchedBytes,
+        1,
+        estimate.workerRowsMax,
+        events.asScala.toSeq))
     progress.estimated(estimate, None)
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))

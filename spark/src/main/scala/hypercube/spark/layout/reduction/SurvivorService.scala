@@ -101,9 +101,8 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {
-          events.add(new JoinReport.Event(
-            System.currentTimeMillis,
-            "The layout was lost, and the query is reduced again"))
+          events.add(
+            new JoinReport.Event(System.currentTimeMillis, "The layout was lost, and the query is reduced again"))
         }
         latest = Some(reduction.run(budget))
         None

@@ -6,27 +6,7 @@ import scala.collection.mutable
 import scala.util.Try
 
 import hypercube.core.report.{QueryEstimate, RetryBudgetExhaustedException}
-import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.SQLExecution
-
-/** The first estimates of what one watch follows: a query, or each statement of a script. */
-private[spark] final class QueryLedger(context: SparkContext) {
-  private val statements = mutable.Map.empty[Long, StatementLedger]
-
-  /** The SQL executions that this thread works for, the outermost first. */
-  def executions: Seq[Long] = Seq(SQLExecution.EXECUTION_ROOT_ID_KEY, SQLExecution.EXECUTION_ID_KEY)
-    .flatMap(name => Option(context.getLocalProperty(name)))
-    .map(_.toLong)
-
-  def current: Option[StatementLedger] = synchronized(executions.flatMap(statements.get).headOption)
-
-  def open(execution: Long): StatementLedger = synchronized(statements.getOrElseUpdate(execution, new StatementLedger))
-
-  /** How far the bounds lie above the blocks that have been estimated under them. None if there is no bound. */
-  def beyond(blocks: Map[JoinProgress, Long]): Option[RowEstimate] =
-    synchronized(statements.values.toSeq).flatMap(_.beyond(blocks)).reduceOption(_ + _)
-}
 
 /** One statement's first estimate, and what has been spent of it. */
 private[spark] final class StatementLedger {
