@@ -2,20 +2,21 @@ package org.apache.spark.scheduler.hypercube
 
 import java.util.WeakHashMap
 
+import scala.collection.mutable
 import scala.collection.mutable.ArrayBuffer
-import scala.jdk.CollectionConverters._
 
 import org.apache.spark.SparkContext
-import org.apache.spark.scheduler.{Pool, SchedulingMode, TaskSchedulerImpl, TaskSetManager}
+import org.apache.spark.scheduler.{Pool, Schedulable, SchedulingMode, TaskSchedulerImpl, TaskSetManager}
 
 /**
  * The pool of Spark's fair scheduler that has the tasks of all scheduled queries.
  *
  * A free slot goes to the analyst who runs fewest tasks, and last to a held query that has its share. The slots of
  * held queries are lent while the others have tasks to start. And an interactive query need not wait for a long task to end: its first tasks
- * get slots beyond the executors' cores.
+ * get slots beyond the executors' cores. Nor does it wait in the [[WideStageQueue]], as the stages of nights do.
  */
-final class QueryPool private (context: SparkContext) extends Pool(QueryPool.Name, SchedulingMode.FIFO, 0, 1) {
+final class QueryPool private (context: SparkContext, wideStages: WideStageQueue)
+    extends Pool(QueryPool.Name, SchedulingMode.FIFO, 0, 1) {
   import QueryPool._
 
   private val loans = new SlotLoans(context)
@@ -36,28 +37,51 @@ final class QueryPool private (context: SparkContext) extends Pool(QueryPool.Nam
     context.schedulerBackend.reviveOffers()
   }
 
+  /** The other members are the pools of stages that are held back, which offer nothing. */
+  override def addSchedulable(member: Schedulable): Unit = {
+    super.addSchedulable(member)
+    member match {
+      case set: TaskSetManager => wideStages.add(new PooledStage(set))
+      case _ =>
+    }
+  }
+
+  override def removeSchedulable(member: Schedulable): Unit = {
+    super.removeSchedulable(member)
+    member match {
+      case set: TaskSetManager => wideStages.remove(set)
+      case _ =>
+    }
+  }
+
   /** Spark calls this for each offer, on the thread that makes them, and after it has counted the free slots. */
   override def getSortedTaskSetQueue: ArrayBuffer[TaskSetManager] = {
     val now = holds
-    val wanting = super.getSortedTaskSetQueue
-    val running = schedulableQueue.asScala.toSeq.collect { case set: TaskSetManager if set.runningTasks > 0 => set }
-    val byAnalyst = running.groupMapReduce(analystOf)(_.runningTasks)(_ + _).withDefaultValue(0)
+    def isHeld(stage: PooledStage) = now.coresByQuery.contains(stage.lease)
+    val wanting = wideStages.advance(needsNoPlace = isHeld)
+    lazy val running = wideStages.running
+    lazy val byAnalyst = {
+      val counts = mutable.HashMap.empty[String, Int].withDefaultValue(0)
+      running.foreach(stage => counts(stage.analyst) += stage.tasks.runningTasks)
+      counts
+    }
     val reserve = math.max(1, now.coresEach / 2)
-    def isHeld(set: TaskSetManager) = now.coresByQuery.contains(leaseOf(set))
-    def isPending(set: TaskSetManager) = set.tasksSuccessful + set.runningTasks < set.numTasks
-    def isUrgent(set: TaskSetManager) =
-      isInteractive(set) && !isHeld(set) && isPending(set) && byAnalyst(analystOf(set)) < reserve
-    def isOverItsShare(set: TaskSetManager) = isHeld(set) &&
-      running.filter(leaseOf(_) == leaseOf(set)).map(_.runningTasks).sum >= now.coresByQuery(leaseOf(set))
+    def isPending(stage: PooledStage) = stage.waitingTasks > 0
+    def isUrgent(stage: PooledStage) =
+      stage.isInteractive && !isHeld(stage) && isPending(stage) && byAnalyst(stage.analyst) < reserve
+    def isOverItsShare(stage: PooledStage) = isHeld(stage) &&
+      running.filter(_.lease == stage.lease).map(_.tasks.runningTasks).sum >= now.coresByQuery(stage.lease)
 
     // A held query must not take the slots that it has lent, or it would lend more and more.
-    val offered = wanting.filter { set =>
-      if (isReserveOut) isUrgent(set) else lentOfHeld.isEmpty || !isHeld(set) || !haveLoansGrown && !isOverItsShare(set)
+    val offered = wanting.filter { stage =>
+      if (isReserveOut) isUrgent(stage)
+      else lentOfHeld.isEmpty || !isHeld(stage) || !haveLoansGrown && !isOverItsShare(stage)
     }
-    val hasRivals = (set: TaskSetManager) => byAnalyst.keys.exists(_ != analystOf(set))
-    val needsReserve = !isReserveOut && wanting.count(set => isUrgent(set) && hasRivals(set) && mayTryAgain(set)) > 0
+    val hasRivals = (stage: PooledStage) => byAnalyst.keys.exists(_ != stage.analyst)
+    val needsReserve =
+      !isReserveOut && wanting.count(stage => isUrgent(stage) && hasRivals(stage) && mayTryAgain(stage.tasks)) > 0
     // The holds are as old as the last measurement, and their queries may have ended since.
-    val lends = running.exists(isHeld) && wanting.exists(set => !isHeld(set) && isPending(set))
+    val lends = wanting.exists(stage => !isHeld(stage) && isPending(stage)) && running.exists(isHeld)
     val ofHeld = if (lends) now.lentByExecutor else Map.empty[String, Int]
     haveLoansGrown = false
     if (isReserveOut || needsReserve || ofHeld != lentOfHeld) {
@@ -67,7 +91,11 @@ final class QueryPool private (context: SparkContext) extends Pool(QueryPool.Nam
       isReserveOut = needsReserve
       context.schedulerBackend.reviveOffers()
     }
-    offered.sortBy(set => (isOverItsShare(set), byAnalyst(analystOf(set)), !isInteractive(set)))
+    val ranked = offered.map { stage =>
+      val set = stage.tasks
+      set -> (isOverItsShare(stage), byAnalyst(stage.analyst), !stage.isInteractive, set.priority, set.stageId)
+    }
+    ranked.sortInPlaceBy(_._2).map(_._1)
   }
 
   /** The next offer may be of one executor that the set does not want, so it gets a second try. */
@@ -83,8 +111,8 @@ object QueryPool {
   val LeaseProperty = "hypercube.lease"
 
   private val Name = "hypercube"
-  private val AnalystProperty = "hypercube.analyst"
-  private val InteractiveProperty = "hypercube.interactive"
+  private[hypercube] val AnalystProperty = "hypercube.analyst"
+  private[hypercube] val InteractiveProperty = "hypercube.interactive"
 
   /**
    * @param coresByQuery the queries that are held to their shares, by the ids of their leases
@@ -92,8 +120,15 @@ object QueryPool {
    */
   final case class Holds(coresByQuery: Map[String, Double], lentByExecutor: Map[String, Int], coresEach: Int)
 
-  def addTo(context: SparkContext): QueryPool = context.taskScheduler.synchronized {
-    val pool = new QueryPool(context)
+  def addTo(context: SparkContext): QueryPool = {
+    val offerAgain: Runnable = () => context.schedulerBackend.reviveOffers()
+    addTo(
+      context,
+      new WideStageQueue(WideStageQueue.Places, WideStageQueue.NarrowTasks, () => System.nanoTime, offerAgain))
+  }
+
+  def addTo(context: SparkContext, wideStages: WideStageQueue): QueryPool = context.taskScheduler.synchronized {
+    val pool = new QueryPool(context, wideStages)
     context.taskScheduler.rootPool.addSchedulable(pool)
     pool
   }
@@ -112,18 +147,8 @@ object QueryPool {
         .synchronized(scheduler.taskIdToExecutorId.toSeq.map { case (task, executor) =>
           (Option(scheduler.taskIdToTaskSetManager.get(task)), executor)
         })
-        .groupMap(_._1.fold("")(leaseOf))(_._2)
+        .groupMap(_._1.fold("")(PooledStage.property(_, LeaseProperty)))(_._2)
         .transform((_, executors) => executors.groupMapReduce(identity)(_ => 1)(_ + _))
     case _ => Map.empty
   }
-
-  private def leaseOf(set: TaskSetManager): String = property(set, LeaseProperty)
-
-  private def isInteractive(set: TaskSetManager): Boolean = property(set, InteractiveProperty) == "true"
-
-  /** What an analyst asks by hand does not wait behind the same analyst's part of a batch. */
-  private def analystOf(set: TaskSetManager): (String, Boolean) = (property(set, AnalystProperty), isInteractive(set))
-
-  private def property(set: TaskSetManager, name: String): String =
-    Option(set.taskSet.properties).fold("")(_.getProperty(name, ""))
 }
