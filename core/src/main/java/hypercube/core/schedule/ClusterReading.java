@@ -9,7 +9,7 @@ import java.util.Map;
  * @param executors those that have answered
  * @param machines all executors, whether or not they have answered
  * @param cores the slots of all executors
- * @param driverLoad how busy the driver is, from 0 to 1
+ * @param driverLoad how busy the driver's cores are, or its busiest scheduler thread if that is busier, from 0 to 1
  * @param tasksByQuery the running tasks, by the id of their query's lease. Those without one are under the empty text
  * @param finishedTasks all that have succeeded so far
  */
@@ -33,7 +33,7 @@ public record ClusterReading(
         return executors.stream().mapToDouble(OfExecutor::load).average().orElse(0);
     }
 
-    /** How close the executors or the driver are to having no CPU time left. */
+    /** How close the executors or the driver are to their limit. */
     double saturation() {
         return Math.max(load(), driverLoad);
     }

@@ -4,6 +4,7 @@ package hypercube.core.schedule;
  * How many queries of batches run at once. A query spends much of its time in the planner, at a pass's slowest machine
  * or in a single task, so no fixed number suits every cluster. Like TCP's congestion window, this one grows while cores
  * are idle and shrinks while they are saturated, where more queries would only take memory and delay interactive ones.
+ * A saturated scheduler thread of the driver counts alike: cores idle then, but more queries would only slow it further.
  */
 final class ConcurrencyWindow {
     private static final double IDLE_BELOW = 0.9;

@@ -40,6 +40,7 @@ class SchedulerStateMachineTest {
     private final Map<String, Long> freeBytes = new HashMap<>();
     private final Map<String, String> disks = new HashMap<>();
     private double load = 0.95;
+    private double driverLoad;
     private final Map<String, Integer> tasks = new HashMap<>(Map.of("", 32));
     private int cores = 32;
     private long finishedTasks;
@@ -136,6 +137,20 @@ class SchedulerStateMachineTest {
         tell(new SchedulerEvent.QueriesLimited(64, 1000));
         batch(new BatchTerms("night", Optional.empty(), OptionalInt.empty()), many(2000));
         assertEquals(157, started().size());
+        pass(10);
+        assertEquals(564, started().size());
+    }
+
+    @Test
+    void aBatchRunsNoMoreQueriesWhileTheDriverIsSaturatedAlthoughCoresIdle() {
+        cores = 2000;
+        load = 0.05;
+        driverLoad = 0.95;
+        tell(new SchedulerEvent.QueriesLimited(64, 1000));
+        batch(new BatchTerms("night", Optional.empty(), OptionalInt.empty()), many(2000));
+        pass(10);
+        assertEquals(157, started().size());
+        driverLoad = 0.5;
         pass(10);
         assertEquals(564, started().size());
     }
@@ -435,7 +450,7 @@ class SchedulerStateMachineTest {
                             id, load, 100, disks.getOrDefault(id, id), freeBytes.getOrDefault(id, 100L)))
                     .toList();
             tell(new SchedulerEvent.Measured(
-                    new ClusterReading(executors, 4, cores, 0, Map.copyOf(tasks), finishedTasks)));
+                    new ClusterReading(executors, 4, cores, driverLoad, Map.copyOf(tasks), finishedTasks)));
         }
     }
 }

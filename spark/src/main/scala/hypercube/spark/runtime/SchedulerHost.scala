@@ -10,7 +10,7 @@ import hypercube.core.schedule.{ClusterReading, QueryLease, RoundLease, Schedule
 import hypercube.spark.runtime.scope.QueryScope
 import org.apache.spark.Success
 import org.apache.spark.scheduler.{SparkListener, SparkListenerApplicationEnd, SparkListenerTaskEnd}
-import org.apache.spark.scheduler.hypercube.QueryPool
+import org.apache.spark.scheduler.hypercube.{QueryPool, SchedulerThreadLoad}
 import org.apache.spark.sql.hypercube.HeldTasks
 import org.slf4j.LoggerFactory
 
@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory
 private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Scheduler.Host {
   private val finishedTasks = new AtomicLong
   private lazy val pool = QueryPool.addTo(runtime.context)
+  private val threadLoad: SchedulerThreadLoad = new SchedulerThreadLoad(SchedulerThreadLoad.SparksThreads)
   @volatile private var isPoolInUse = false
 
   /** By process, when it was last measured and the CPU time that it had used until then. */
@@ -58,7 +59,7 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
       executors.asJava,
       machines,
       slots,
-      (used(None) / Runtime.getRuntime.availableProcessors).min(1),
+      (used(None) / Runtime.getRuntime.availableProcessors).min(1).max(threadLoad.measure()),
       tasks.transform((_, byExecutor) => Int.box(byExecutor.values.sum)).asJava,
       finishedTasks.get
     )
