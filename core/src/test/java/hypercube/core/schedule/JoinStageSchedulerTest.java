@@ -168,6 +168,15 @@ class JoinStageSchedulerTest {
         assertTrue(struck.contains("kill"));
     }
 
+    @Test
+    void aBusyNightsFewTasksSurviveALossAndShareTheLostCells() {
+        each(Start.IN_A_BUSY_NIGHT, round -> {
+            round.strike("kill", 1, () -> round.host.kill(round.random.nextLong(round.workMillis)));
+            round.runUnexhausted();
+        });
+        assertTrue(struck.containsAll(List.of("kill", "cut")), struck::toString);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"WITH_LATE_MACHINES", "WITH_LONG_FETCHES"})
     void norDoesItHoweverTheRoundBegan(Start start) {

@@ -31,6 +31,8 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         PLAIN,
         /** Beside other rounds. */
         CONCURRENT,
+        /** Beside so many queries that it gets the fewest tasks. */
+        IN_A_BUSY_NIGHT,
         /** The host counted its slots when it had two machines at most. */
         WITH_LATE_MACHINES,
         /** A lost machine's map outputs break off the fetches that are under way. */
@@ -91,7 +93,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         this.start = start;
         this.shuffle = shuffle;
         this.random = random;
-        this.lingers = random.nextBoolean() && start != Start.CONCURRENT;
+        this.lingers = random.nextBoolean() && !hasRunConcurrently();
         int count = shuffle.capacity().machines();
         int cores = shuffle.capacity().cores();
         IntStream.range(0, count)
@@ -99,6 +101,10 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         int fewestPartitions = Math.min(3, count);
         int partitions =
                 random.nextBoolean() ? count * cores : Math.max(fewestPartitions, random.nextInt(count * cores));
+        if (start == Start.IN_A_BUSY_NIGHT) {
+            int cells = shuffle.plan().grid().cells().size();
+            partitions = new GridTaskCount(0, count * cores, cells, count, count * cores).forThroughput(1000);
+        }
         int counted = start == Start.WITH_LATE_MACHINES ? Math.min(2, count) : count;
         var options = new SchedulingOptions(
                 1 << random.nextInt(5),
@@ -293,7 +299,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
 
     @Override
     public boolean hasRunConcurrently() {
-        return start == Start.CONCURRENT;
+        return start == Start.CONCURRENT || start == Start.IN_A_BUSY_NIGHT;
     }
 
     @Override

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.{ClusterCapacity, GridPlan}
-import hypercube.core.schedule.{JoinStageScheduler, RoundDemand, SchedulingOptions}
+import hypercube.core.schedule.{GridTaskCount, JoinStageScheduler, RoundDemand, SchedulingOptions}
 import hypercube.spark.layout.reduction.SurvivorRows
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeConf}
 
@@ -29,9 +29,14 @@ private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf, exec
   }
 
   /** How many tasks the round could use. Little work gets few, since each has a price. */
-  def tasks(plan: GridPlan, capacity: ClusterCapacity): Int = math.min(
-    capacity.machines * capacity.cores,
-    math.max(worthwhileTasks(plan, capacity), math.min(plan.grid.cells.size, math.min(3, capacity.machines))))
+  def tasks(plan: GridPlan, capacity: ClusterCapacity): Int = {
+    val slots = capacity.machines * capacity.cores
+    val count =
+      new GridTaskCount(plan.workNanos, worthwhileTasks(plan, capacity), plan.grid.cells.size, capacity.machines, slots)
+    if (conf.isInBatch && conf.workers.isEmpty)
+      count.forThroughput(runtime.scheduling.scheduler.status.runningQueries.max(crowd))
+    else count.forLatency
+  }
 
   /** @param tiles bytes by executor */
   def demand(plan: GridPlan, capacity: ClusterCapacity, tiles: Map[String, Long], isForecast: Boolean): RoundDemand = {
