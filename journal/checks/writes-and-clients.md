@@ -50,3 +50,5 @@ Not tried: a real object store, a Hive metastore, a foreign HDFS beyond the test
 | `PythonTotalsTest` | Stricter: values in place of counts. `sum` stands in for Python, which the trial above made up for |
 | `RemoteCommandsTest`, `ChangesTest`, `ForeignParquetTest` | Stricter: more statements and shapes, with the same demands |
 | `ReturningClientTest` | As strict about what a deposed NameNode may hide, and it shows that its fault strikes. It asks for the listings that a query, a load and `expire` need, but runs none of the three, so it is narrower than the trial on five machines that it stands in for |
+
+`RepeatedWritesTest` and the two new tests of a new folder passed five repeats on a loaded machine. The rest of `InterruptedWritesTest` passed once before `NewFolder` and once with it. `NewFolder` was not timed.
