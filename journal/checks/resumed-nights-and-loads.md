@@ -56,6 +56,7 @@ A subquery with one value reads all rows, so no new tuple is missed, and an old 
 | `VersionsTest` | As strict. A table still changes its column's type, now to a date |
 | The `HAVING` of `SinceQueries` | As strict for what still runs: the rewrite precedes the optimiser, so it meets the same filter above the groups. The old form is refused, which `SinceTest` asserts. Nothing fuzzes the allowed thresholds within `NOT IN` |
 | `aViewOverSeveralWildcardsIsResumedAfterAFileIsAdded` | The same assertion. The query still fails and publishes nothing, and the known issue has the new code |
+| Two tests in `test_own_spark.py` | They had not been changed, and failed: they counted one file in `_pins`, where a table and its name now have one each. They now assert exactly those two |
 
 **Summary rows.** [The argument](../decisions/csv-summary-rows.md) holds for a summary of other rows: any last line can be one, so only refusing every file would be safe.
 For a round sum or mean it shows less than its heading says. No loader can tell it from a payment, but refusing just those files is possible and never wrong. The entry admits that, and rejects it for its cost.

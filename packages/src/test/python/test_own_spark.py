@@ -3,6 +3,7 @@
 import importlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -183,6 +184,12 @@ def test_a_half_published_result_cannot_be_read_and_is_completed_later(spark, pl
     assert bucket.has(f"{out}/_report.json") and plain.read.parquet(out).count() == 40000
 
 
+def kinds_of_pins(out):
+    """A table has one pin for itself, and a copy for each name by which it was read."""
+    names = (json.loads(pin.read_text())["name"] for pin in out.glob("_pins/*.json"))
+    return sorted(re.match(r"Folder|\w+ \w+", name)[0] for name in names)
+
+
 def test_the_command_and_the_reports_work_on_the_sites_connect_server(installed, hypercube, spark, plain, tmp_path):
     plain.sql("CREATE TABLE db.other (id LONG, payer LONG, payee LONG)")
     plain.sql("INSERT INTO db.other " + PAYMENTS.format(0, 5000))
@@ -196,7 +203,7 @@ def test_the_command_and_the_reports_work_on_the_sites_connect_server(installed,
     queries = write_queries(tmp_path / "queries", {"ring": ring})
     command(installed, "night", queries, "--out", tmp_path / "out", "--connect", f"sc://127.0.0.1:{port}")
     assert rows(plain.read.parquet(str(tmp_path / "out" / "ring"))) == expected
-    assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
+    assert kinds_of_pins(tmp_path / "out") == ["Iceberg UUID", "Iceberg table"]
 
 
 def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
@@ -210,7 +217,7 @@ def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
     """
     ring = RING.replace("db.", "")
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], input=ring, text=True, cwd=tmp_path, check=True)
-    assert len(list(tmp_path.glob("out/_pins/*.json"))) == 1
+    assert kinds_of_pins(tmp_path / "out") == ["Folder", "Parquet table"]
 
 
 def test_a_night_keeps_no_result_of_other_settings(installed: Path, tmp_path: Path) -> None:
