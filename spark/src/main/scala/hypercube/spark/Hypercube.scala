@@ -23,7 +23,7 @@ import hypercube.spark.query.{
 import hypercube.spark.runtime.{DriverLivenessProbes, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle, SessionLocal}
 import org.apache.spark.SparkContext
-import org.apache.spark.sql.hypercube.{PlanInternals, SchedulerProbes}
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
@@ -79,7 +79,7 @@ object Hypercube {
   def layoutWaitSeconds(session: classic.SparkSession): Double = QueryReducer.layoutWaitSeconds(session)
 
   /** All the tasks that Spark's scheduler has launched in this driver, for whichever session. */
-  def tasksLaunched(context: SparkContext): Long = SchedulerProbes.tasksLaunchedBy(context)
+  def tasksLaunched(context: SparkContext): Long = DriverRuntime.of(context).wideJobs.sparkTasks
 
   /**
    * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the

@@ -1,6 +1,7 @@
 package hypercube.gateway.internals;
 
 import hypercube.spark.limits.GatherBudget;
+import hypercube.spark.runtime.wide.WideJobs;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -19,6 +20,9 @@ import scala.runtime.AbstractFunction2;
 
 /** Runs a query as one SQL execution, and gathers one reply from each of its last stage's tasks. */
 public final class CollectJob {
+    /** Replies from lanes are not counted by {@link BudgetedResultGetter}. Those of a result in files stay below this. */
+    private static final long UNBUDGETED_BYTES = 20 << 20;
+
     public interface Task<T> extends Serializable {
         T run(Iterator<InternalRow> rows, int tasks) throws IOException;
     }
@@ -34,7 +38,10 @@ public final class CollectJob {
             Object[] replies = (Object[]) GatherBudget.marking(
                     rows.context(),
                     1,
-                    () -> rows.context().runJob(rows, new Closure(task), ClassTag$.MODULE$.Object()));
+                    () -> WideJobs.allowingUpTo(
+                            rows.context(),
+                            UNBUDGETED_BYTES,
+                            () -> rows.context().runJob(rows, new Closure(task), ClassTag$.MODULE$.Object())));
             return (List<T>) List.of(replies);
         });
     }

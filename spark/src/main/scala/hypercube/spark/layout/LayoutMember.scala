@@ -24,7 +24,7 @@ import hypercube.spark.runtime.codegen.{KeyWords, SessionSettings}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.Partition
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.hypercube.{DetachedTask, PeerAddress, PeerEndpoint}
+import org.apache.spark.sql.hypercube.{LaneTask, PeerAddress, PeerEndpoint}
 
 /**
  * One executor's part in one generation of a layout: its shards, its end of the exchange, and its reductions.
@@ -278,7 +278,7 @@ private[layout] object LayoutMember {
 
     /** As in a task, each split has a copy of the scan to itself. */
     override def scan(table: Int, split: Int, chunks: Consumer[ColumnarRows]): Unit = settings.applyTo {
-      DetachedTask.run(split) { task =>
+      LaneTask.outsideAJob(split) { task =>
         val rdd = MessageSerializer.read[RDD[ColumnarRows]](tables(table).rdd)
         rdd
           .iterator(MessageSerializer.read[Partition](tables(table).splits(split)), task)

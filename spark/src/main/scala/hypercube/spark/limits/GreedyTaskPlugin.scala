@@ -8,6 +8,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.error.ErrorCode
+import hypercube.spark.runtime.wide.Lanes
 import org.apache.commons.lang3.concurrent.BasicThreadFactory
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{ExceptionFailure, SparkContext, TaskContext, TaskFailedReason}
@@ -62,9 +63,13 @@ private final class ExecutorGuard extends ExecutorPlugin {
       if (TaskReaper.reap() > patience && isReplaceable) exit(ReapedExitCode, s"a cancelled task has run for $patience")
     } catch { case _: OutOfMemoryError => }
     timer.scheduleWithFixedDelay(() => reap(), ReapEveryMillis, ReapEveryMillis, TimeUnit.MILLISECONDS)
+    Lanes.plugins.add(this)
   }
 
-  override def shutdown(): Unit = timer.shutdownNow()
+  override def shutdown(): Unit = {
+    Lanes.plugins.remove(this)
+    timer.shutdownNow()
+  }
 
   override def onTaskStart(): Unit = {
     val task = TaskContext.get()

@@ -10,6 +10,7 @@ import hypercube.spark.ledger.{ChargedRdd, QueryListener}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import hypercube.spark.runtime.columnar.BatchRows
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
+import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.expressions.{Expression, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Statistics}
@@ -94,8 +95,8 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
       begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
       val charged = ChargedRdd.forStoring(listener.ledger, source.getOrElse(chunks))
-      ReplicatedRdd.backedBy(source, charged, ClusterModel.of(session.sparkContext).canLoseExecutors, scope.onDiscard)(
-        _.size)
+      val twice = ClusterModel.of(session.sparkContext).canLoseExecutors
+      WideJobs.allowing(session.sparkContext)(ReplicatedRdd.backedBy(source, charged, twice, scope.onDiscard)(_.size))
     }
     listener.moved(first.copiedRows)
     listener.sent(0, first.copiedBytes)

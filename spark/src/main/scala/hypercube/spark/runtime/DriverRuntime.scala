@@ -1,6 +1,5 @@
 package hypercube.spark.runtime
 
-import hypercube.spark.runtime.scope.QueryScopes
 import java.lang.ref.WeakReference
 import java.util.concurrent.{ConcurrentHashMap, TimeoutException}
 
@@ -9,6 +8,8 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Success, Try}
 
+import hypercube.spark.runtime.scope.QueryScopes
+import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
 
@@ -24,7 +25,14 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private val peers = new PeerDirectory(this)
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
 
+  val wideJobs: WideJobs = new WideJobs(this)
   val scheduling = new SchedulerHost(this)
+
+  /** What one job's results may take. The driver holds them all at once, and Spark limits their size. */
+  lazy val mostResultBytes: Long = {
+    val limit = Some(context.getConf.getSizeAsBytes("spark.driver.maxResultSize", "1g")).filter(_ > 0)
+    limit.foldLeft(Runtime.getRuntime.maxMemory / 4)(_ min _) / 2
+  }
 
   /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
   def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)

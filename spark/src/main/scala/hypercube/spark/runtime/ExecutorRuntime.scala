@@ -19,6 +19,7 @@ import hypercube.spark.exec.grid.{
 import hypercube.spark.layout.ExecutorLayouts
 import hypercube.spark.layout.reduction.SurvivorTransport
 import hypercube.spark.limits.TaskReaper
+import hypercube.spark.runtime.wide.Lanes
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.hypercube.{ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
 
@@ -62,6 +63,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val peers = new ExecutorPeers(env, this)
   private[spark] val survivors = new SurvivorTransport(this)
   private[spark] val tileRelay = new TileRelay(this)
+  private val lanes: Lanes = new Lanes(cores, (job, result) => ask[Any](job, DriverRequest.LaneFailed(result)))
 
   /** It takes commands as soon as it exists, so it comes last. */
   private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
@@ -99,6 +101,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.RunPass(id, scanTask, splits) =>
       passes.incrementAndGet()
       runCached(round(id), scanTask, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
+    case ExecutorCommand.RunLanes(job, own) => lanes.run(job, own)
+    case ExecutorCommand.StopLanes(job) =>
+      Future { lanes.stop(job); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.Evict(cacheIds) =>
       Future { cacheIds.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.Drop(id) =>
@@ -109,10 +114,11 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
     case ExecutorCommand.Measure =>
-      def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos)
+      def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos, lanes.runningByQuery)
       Future(MessageSerializer.write(reading))(waitingThreads)
     case ExecutorCommand.HoldToShares(coresByQuery, all) =>
       HeldTasks.throttle.hold(coresByQuery.transform((_, share) => Double.box(share)).asJava, all)
+      lanes.startWhatFits()
       Future.successful(Array.emptyByteArray)
   }
 
@@ -154,6 +160,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private def close(): Unit = {
     HeldTasks.throttle.hold(java.util.Map.of(), cores)
+    lanes.close()
     layouts.close()
     peers.close()
     Seq(passThreads, waitingThreads).foreach(_.shutdownNow())

@@ -10,6 +10,7 @@ import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import hypercube.spark.exec.grid.MapPassResult
 import hypercube.spark.layout.{LayoutCommand, SurvivorSet}
+import hypercube.spark.runtime.wide.{LaneAssignment, WideJobSpec}
 import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.storage.RDDBlockId
 import org.apache.spark.sql.hypercube.{FreeSpace, ShuffleServer}
@@ -34,6 +35,9 @@ object TaskPlace {
 sealed trait DriverRequest extends Serializable
 
 object DriverRequest {
+
+  /** Asks that Spark compute this result of a wide job. */
+  final case class LaneFailed(result: Int) extends DriverRequest
 
   /**
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
@@ -141,6 +145,10 @@ object ExecutorCommand {
 
   /** Runs a serialised [[ScanTaskDescriptor]] over those of the splits that are in memory. Answered with [[PassResult]]. */
   final case class RunPass(round: Int, scanTask: Array[Byte], splits: Array[Int]) extends ExecutorCommand
+
+  /** Answered with [[hypercube.spark.runtime.wide.LaneResults]]. */
+  final case class RunLanes(job: WideJobSpec, own: Seq[LaneAssignment]) extends ExecutorCommand
+  final case class StopLanes(job: Int) extends ExecutorCommand
   final case class Evict(cacheIds: Seq[Int]) extends ExecutorCommand
 
   /** Stops the passes that were requested before it, and deletes the round's files. */
@@ -162,7 +170,7 @@ object ExecutorCommand {
 }
 
 /** @param cpuNanos all that the executor's process has used until its clock showed `nanoTime` */
-final case class ExecutorReading(freeSpace: FreeSpace, nanoTime: Long, cpuNanos: Long)
+final case class ExecutorReading(freeSpace: FreeSpace, nanoTime: Long, cpuNanos: Long, lanesByQuery: Map[String, Int])
 
 /**
  * One executor's result of a pass over some splits.

@@ -23,7 +23,9 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
 
   /** By process, when it was last measured and the CPU time that it had used until then. */
   private var earlier = Map.empty[Option[String], (Long, Long)]
-  private var tasks = Map.empty[String, Map[String, Int]]
+
+  /** By query and executor, the tasks of Spark's that run, and those together with the lanes. */
+  private var tasks, threads = Map.empty[String, Map[String, Int]]
   private var holds = QueryPool.Holds(Map.empty, Map.empty, 1)
 
   val scheduler = new Scheduler(this)
@@ -51,6 +53,9 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
     if (isPoolInUse) pool.hold(holds)
     val used = busyCores(answers)
     tasks = QueryPool.runningTasksOf(runtime.context)
+    val inTasks = for ((query, own) <- tasks.toSeq; (executor, count) <- own) yield (query, executor, count)
+    val inLanes = for (one <- answers; (query, count) <- one.lanesByQuery) yield (query, one.freeSpace.executor, count)
+    threads = (inTasks ++ inLanes).groupBy(_._1).transform((_, own) => own.groupMapReduce(_._2)(_._3)(_ + _))
     val executors = answers.map(_.freeSpace).map { free =>
       val load = (used(Some(free.executor)) / holds.coresEach).min(1)
       new ClusterReading.OfExecutor(free.executor, load, memory.getOrElse(free.executor, 0L), free.disk, free.bytes)
@@ -60,20 +65,20 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
       machines,
       slots,
       (used(None) / Runtime.getRuntime.availableProcessors).min(1).max(threadLoad.measure()),
-      tasks.transform((_, byExecutor) => Int.box(byExecutor.values.sum)).asJava,
-      finishedTasks.get
+      threads.transform((_, byExecutor) => Int.box(byExecutor.values.sum)).asJava,
+      finishedTasks.get + runtime.wideJobs.finishedLanes
     )
   }
 
-  /** Each executor gets the part of a query's share that it has of its tasks, and lends the slots beyond that. */
+  /** Each executor gets the part of a query's share that it has of its tasks and lanes, and lends the slots beyond that. */
   override def holdToShares(coresByQuery: java.util.Map[String, java.lang.Double]): Unit = {
     val shares = coresByQuery.asScala.toMap.transform((_, cores) => cores.doubleValue)
     val parts = for {
       (query, cores) <- shares.toSeq
-      byExecutor = tasks.getOrElse(query, Map.empty)
+      byExecutor = threads.getOrElse(query, Map.empty)
       all = byExecutor.values.sum
       (executor, count) <- byExecutor
-    } yield (executor, query, count, cores * count / all)
+    } yield (executor, query, tasks.get(query).flatMap(_.get(executor)).getOrElse(0), cores * count / all)
     val byExecutor = parts.groupBy(_._1)
     for (executor <- runtime.executorMemory.keys) {
       val own = byExecutor.getOrElse(executor, Nil).map { case (_, query, _, cores) => query -> cores }.toMap

@@ -28,6 +28,7 @@ import hypercube.spark.runtime.{
 }
 import hypercube.spark.runtime.codegen.{InputEvaluationException, SessionSettings}
 import hypercube.spark.runtime.scope.{LeasedRdd, QueryScope, ScratchLease}
+import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.ReplicatedRdd
@@ -35,8 +36,8 @@ import org.apache.spark.storage.StorageLevel
 import org.apache.spark.{SparkContext, TaskContext}
 
 /**
- * Runs passes over a join's inputs on the executors. A split is first scanned by a Spark task, and then stays in that
- * executor's memory, where later passes reach it by an RPC. Splits that no RPC has covered are scanned by tasks.
+ * Runs passes over a join's inputs on the executors. A split is first scanned by a task or a lane, and then stays in that
+ * executor's memory, where later passes reach it by an RPC. Splits that no RPC has covered are scanned anew.
  *
  * @param lease frees what the round has stored
  */
@@ -139,7 +140,10 @@ private[grid] final class InputPassRunner(
     askHolders()
     for (splits <- jobsOf(missing.toSeq, wanted)) {
       // Replies are read on this thread, since the scheduler's has every other query to serve.
-      runtime.context.runJob(avoidingSlowExecutors(splits), InputPassRunner.inTask(bytes), splits).foreach(accept)
+      val replies = WideJobs.allowing(runtime.context) {
+        runtime.context.runJob(avoidingSlowExecutors(splits), InputPassRunner.inTask(bytes), splits)
+      }
+      replies.foreach(accept)
     }
     result
   }
@@ -187,8 +191,7 @@ private[grid] final class InputPassRunner(
    * job, since its tasks share their work. It has no more splits than the cluster has slots.
    */
   private def jobsOf(splits: Seq[Int], scanTask: ScanTaskDescriptor): Seq[Seq[Int]] = {
-    val limit = Some(runtime.context.getConf.getSizeAsBytes("spark.driver.maxResultSize", "1g")).filter(_ > 0)
-    val bytes = limit.foldLeft(Runtime.getRuntime.maxMemory / 4)(_ min _) / 2
+    val bytes = runtime.mostResultBytes
     val most = (bytes / (scanTask.pass.resultBytes + InputPassRunner.TaskResultBytes)).min(Int.MaxValue).max(1).toInt
     val isJoined = block.sources.map(source => FlattenedJoins.rounds(source.plan) > 0)
     val pieces = splits.groupBy(scanTask.sourceOf).toSeq.sortBy(_._1).flatMap { case (source, own) =>

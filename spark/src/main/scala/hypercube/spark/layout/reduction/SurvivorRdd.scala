@@ -9,6 +9,7 @@ import hypercube.spark.ledger.GatheringHandler
 import hypercube.spark.runtime.UnorderedRdd
 import hypercube.spark.runtime.columnar.Batches
 import hypercube.spark.runtime.scope.{LeasedRdd, ScratchLease}
+import hypercube.spark.runtime.wide.LayoutRows
 import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -50,7 +51,10 @@ private[reduction] final class SurvivorRdd(
     extends RDD[ColumnarRows](owner, Nil)
     with UnorderedRdd[ColumnarRows]
     with LeasedRdd
-    with ReadsStoredRows {
+    with ReadsStoredRows
+    with LayoutRows {
+
+  override def mayRunInLanes: Boolean = reading == SurvivorReading.InPlace
 
   override def storedRows: Seq[ReplicatedRdd[_]] =
     service.reduction.temporary.map(_.rows).collect { case stored: ReplicatedRdd[_] => stored }

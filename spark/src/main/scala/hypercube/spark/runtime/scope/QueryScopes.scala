@@ -10,6 +10,7 @@ import scala.util.Using
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.planner.rules.RowsOfRandomSplit
 import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
 import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
@@ -117,12 +118,14 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     if (holdings.nonEmpty) job.drained.onComplete(_ => holdings.foreach(_.close()))(parasitic)
     RowsOfRandomSplit.tellTasksOf(job)
     RowsOfRandomSplit.noteCheckpointsOf(job)
-    submit()
+    if (!(id.isDefined && WideJobs.isAllowed(job) && DriverRuntime.of(context).wideJobs.launch(job))) submit()
     id.flatMap(over.get).flatten.foreach(job.cancel)
   }
 
-  override protected def cancelling(isMeant: Properties => Boolean, reason: String): Unit =
+  override protected def cancelling(isMeant: Properties => Boolean, reason: String): Unit = {
     live.values.filter(scope => isMeant(scope.properties)).foreach(cancel(_, reason))
+    jobs.keys.filter(job => WideJobs.isAllowed(job) && isMeant(job.properties)).foreach(_.cancel(reason))
+  }
 
   private final class Opened(isSingleUse: Boolean, parent: Option[QueryScope]) extends ScopeHandle {
     private val outer = context.getLocalProperty(QueryScopes.Property)

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.vector.RowBatch
 import hypercube.core.vector.exchange.BatchCodec
 import hypercube.spark.runtime.columnar.{BatchRows, ValueKinds}
+import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.SparkContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -46,7 +47,7 @@ private object PackedBatches {
       count += packed._1.map(_.toLong).sum
       if (count <= mostRows) parts(partition) = packed._2
     }
-    batches.context.runJob(batches, pack, keep)
+    WideJobs.allowing(batches.context)(batches.context.runJob(batches, pack, keep))
     new PackedBatches(count, parts.toVector.flatten)
   }
 }

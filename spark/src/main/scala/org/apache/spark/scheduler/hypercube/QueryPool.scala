@@ -111,8 +111,8 @@ object QueryPool {
   val LeaseProperty = "hypercube.lease"
 
   private val Name = "hypercube"
-  private[hypercube] val AnalystProperty = "hypercube.analyst"
-  private[hypercube] val InteractiveProperty = "hypercube.interactive"
+  val AnalystProperty = "hypercube.analyst"
+  val InteractiveProperty = "hypercube.interactive"
 
   /**
    * @param coresByQuery the queries that are held to their shares, by the ids of their leases

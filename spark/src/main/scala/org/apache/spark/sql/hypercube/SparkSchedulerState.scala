@@ -150,6 +150,10 @@ object SparkSchedulerState {
       .delayedExecutor(ThreadLocalRandom.current.nextLong(5, 15), TimeUnit.MILLISECONDS, _.run())
       .execute(work)
 
+  /** The executor that a preferred location names, if it names more than a host. */
+  def executorAt(location: String): Option[String] =
+    Some(TaskLocation(location)).collect { case place: ExecutorCacheTaskLocation => place.executorId }
+
   /** Ends a task so that Spark runs it again, and does not count a failure. */
   def decline(task: TaskContext): Nothing =
     throw new CommitDeniedException("The work is on another executor", task.stageId(), task.partitionId(), 0)

@@ -1,0 +1,53 @@
+package hypercube.spark.runtime.wide
+
+import java.io.{ByteArrayOutputStream, NotSerializableException, ObjectOutputStream}
+import java.util.Properties
+
+import scala.util.Using
+
+import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.hypercube.LaneTask
+
+/**
+ * What every executor is sent of a wide job.
+ *
+ * @param work a [[LaneWork]], of which each lane reads a copy for itself
+ * @param partitions how many the job's RDD has
+ * @param meanResultBytes what an executor's results may take on average. Further ones are left to Spark, which counts
+ *   them before they reach the driver
+ */
+final case class WideJobSpec(id: Int, work: Array[Byte], partitions: Int, properties: Properties, meanResultBytes: Long)
+
+/**
+ * @param result its number in the job
+ * @param partition a [[Partition]], which is read by its lane like the work
+ */
+final case class LaneAssignment(result: Int, taskId: Long, index: Int, partition: Array[Byte])
+
+/** An executor's one answer to a wide job. It has those results, by their numbers, that its lanes have finished. */
+final case class LaneResults(byNumber: Map[Int, LaneTask.Outcome])
+
+private final case class LaneWork(rdd: RDD[_], function: (TaskContext, Iterator[_]) => Any) {
+  def run(partition: Partition, task: TaskContext): Any = function(task, rdd.iterator(partition, task))
+}
+
+private object LaneWork {
+
+  /** Lanes know only these classes. A session's jars and its Python are sent to executors with Spark's tasks. */
+  val Loader: ClassLoader = getClass.getClassLoader
+
+  private val loaders: Set[ClassLoader] = Iterator.iterate(Loader)(_.getParent).takeWhile(_ != null).toSet
+
+  /** Throws a [[NotSerializableException]] if the value holds code that a lane cannot run. */
+  def write(value: Any): Array[Byte] = {
+    val bytes = new ByteArrayOutputStream
+    val checking = new ObjectOutputStream(bytes) {
+      override def annotateClass(found: Class[_]): Unit =
+        if (!Option(found.getClassLoader).forall(loaders) || found.getName.startsWith("org.apache.spark.api.python."))
+          throw new NotSerializableException(found.getName)
+    }
+    Using.resource(checking)(_.writeObject(value))
+    bytes.toByteArray
+  }
+}

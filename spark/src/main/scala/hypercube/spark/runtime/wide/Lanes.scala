@@ -1,0 +1,149 @@
+package hypercube.spark.runtime.wide
+
+import java.util.concurrent.{CopyOnWriteArraySet, ExecutorService, Executors, ThreadFactory}
+
+import scala.collection.mutable
+import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Try
+
+import hypercube.core.schedule.LaneScheduler
+import hypercube.spark.runtime.MessageSerializer
+import org.apache.spark.Partition
+import org.apache.spark.api.plugin.ExecutorPlugin
+import org.apache.spark.internal.Logging
+import org.apache.spark.scheduler.hypercube.QueryPool
+import org.apache.spark.sql.hypercube.{HeldTasks, LaneTask}
+
+/**
+ * Computes an executor's partitions of wide jobs. A lane is a thread that computes one, in the place of a task.
+ *
+ * Lanes take none of Spark's slots, and no thread of the passes, since they may wait for either when a layout is lost.
+ *
+ * @param reportFailure tells the driver, by the numbers of the job and of the result, and may block
+ */
+private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) extends Logging {
+  private val threads: ExecutorService = Executors.newCachedThreadPool(Lanes.daemons("lane"))
+
+  /** Its lock also guards `jobs`, and the state of each. */
+  private val scheduler: LaneScheduler[Job] = new LaneScheduler[Job](cores)
+  private val jobs: mutable.Map[Int, Job] = mutable.Map.empty
+
+  private final class Job(val spec: WideJobSpec, own: Seq[LaneAssignment]) extends LaneScheduler.Job {
+    val query: String = spec.properties.getProperty(QueryPool.LeaseProperty, "")
+    val waiting: mutable.Queue[LaneAssignment] = mutable.Queue.from(own)
+    val running: mutable.Set[LaneTask] = mutable.Set.empty
+    val results: mutable.Map[Int, LaneTask.Outcome] = mutable.Map.empty
+    val reply: Promise[Array[Byte]] = Promise()
+    val mostResultBytes: Long = spec.meanResultBytes * own.size
+    var resultBytes: Long = 0
+    var isGivenUp: Boolean = false
+
+    override val analyst: String = spec.properties.getProperty(QueryPool.AnalystProperty, "")
+    override val isInteractive: Boolean = spec.properties.getProperty(QueryPool.InteractiveProperty) == "true"
+    override def isHeld: Boolean = HeldTasks.throttle.holds(query)
+    override def hasWaitingPartitions: Boolean = waiting.nonEmpty
+
+    /** Starts no more partitions, and tells whether this call is the first. */
+    def giveUp(): Boolean = {
+      val isFirst = !isGivenUp
+      isGivenUp = true
+      waiting.clear()
+      isFirst
+    }
+  }
+
+  /** Gives the [[LaneResults]] once none of the job's lanes runs or waits. */
+  def run(spec: WideJobSpec, own: Seq[LaneAssignment]): Future[Array[Byte]] = {
+    val job = new Job(spec, own)
+    scheduler.synchronized {
+      jobs(spec.id) = job
+      scheduler.add(job)
+    }
+    startWhatFits()
+    job.reply.future
+  }
+
+  def stop(id: Int): Unit = for (job <- scheduler.synchronized(jobs.get(id))) {
+    val running = scheduler.synchronized {
+      job.giveUp()
+      job.running.toSeq
+    }
+    running.foreach(_.kill("The job has ended"))
+    replyIfDone(job)
+  }
+
+  /** The lanes that run, by the id of their query's lease. */
+  def runningByQuery: Map[String, Int] = scheduler
+    .synchronized(scheduler.lanesByJob)
+    .asScala
+    .toSeq
+    .collect { case (job, lanes) if lanes > 0 => job.query -> lanes.intValue }
+    .groupMapReduce(_._1)(_._2)(_ + _)
+
+  /** Must also be called when the held queries have changed, since their lanes are lent. */
+  def startWhatFits(): Unit =
+    Iterator.continually(claim()).takeWhile(_.isDefined).flatten.foreach(threads.execute)
+
+  def close(): Unit = {
+    scheduler.synchronized(jobs.keys.toSeq).foreach(stop)
+    threads.shutdown()
+  }
+
+  private def claim(): Option[Runnable] = scheduler.synchronized {
+    scheduler.next().toScala.map { job =>
+      val lane = job.waiting.dequeue()
+      val task = new LaneTask(lane.taskId, lane.index, job.spec.partitions, job.spec.properties)
+      job.running += task
+      () => runLane(job, lane, task)
+    }
+  }
+
+  private def runLane(job: Job, lane: LaneAssignment, task: LaneTask): Unit = try {
+    val value = task.run(Lanes.plugins.asScala) { context =>
+      MessageSerializer.read[LaneWork](job.spec.work).run(MessageSerializer.read[Partition](lane.partition), context)
+    }
+    keep(job, lane.result, task.outcome(value))
+  } catch {
+    case failure: Throwable =>
+      if (scheduler.synchronized(job.giveUp())) {
+        log.warn(s"Partition ${lane.index} has failed in its lane, and is left to Spark: $failure")
+        Try(reportFailure(job.spec.id, lane.result)): Unit
+      }
+  } finally {
+    scheduler.synchronized {
+      job.running -= task
+      scheduler.release(job)
+    }
+    startWhatFits()
+    replyIfDone(job)
+  }
+
+  private def keep(job: Job, result: Int, outcome: LaneTask.Outcome): Unit = scheduler.synchronized {
+    job.resultBytes += outcome.value.length
+    if (job.resultBytes <= job.mostResultBytes) job.results(result) = outcome else job.waiting.clear()
+  }
+
+  private def replyIfDone(job: Job): Unit =
+    if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job.spec.id).isDefined)) {
+      try job.reply.success(MessageSerializer.write(LaneResults(job.results.toMap))): Unit
+      catch { case failure: Throwable => job.reply.tryFailure(new IllegalStateException(failure)): Unit }
+    }
+}
+
+private[spark] object Lanes {
+
+  /**
+   * The plugins that hear of each lane's start and end, as Spark tells them of a task's. Others need not: if a lane
+   * fails, one of Spark's tasks meets the same trouble next.
+   */
+  val plugins: java.util.Set[ExecutorPlugin] = new CopyOnWriteArraySet[ExecutorPlugin]
+
+  private[wide] def daemons(name: String): ThreadFactory = { work =>
+    val thread = new Thread(null, work, s"hypercube-$name", 0, false)
+    thread.setDaemon(true)
+    thread.setContextClassLoader(LaneWork.Loader)
+    thread
+  }
+}

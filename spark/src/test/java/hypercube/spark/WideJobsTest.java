@@ -1,0 +1,155 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.wide.Lanes;
+import hypercube.spark.runtime.wide.WideJobs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job over a layout runs in the executors' lanes, and what they do not finish in Spark's tasks. */
+@Tag("slow")
+@Timeout(300)
+class WideJobsTest {
+    private static final int EXECUTORS = 3;
+    private static final String TOTALS = "SELECT src, sum(%s) FROM hops WHERE day < 6 GROUP BY src";
+    private static final String TRIPPED = TOTALS.formatted("tripwire(id)");
+
+    private static SparkSession cluster;
+
+    @TempDir
+    Path signals;
+
+    private final SparkSession spark = cluster.newSession();
+    private final ExecutorProcesses executors = new ExecutorProcesses(cluster);
+    private Answer expected;
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        var settings = Map.<String, Object>of(
+                "spark.hypercube.shards",
+                12,
+                "spark.hypercube.eager",
+                true,
+                "spark.hypercube.slices",
+                1,
+                "spark.hypercube.stayRows",
+                0);
+        cluster = LocalSpark.cluster(EXECUTORS, 2, 1024, settings);
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void layOut() throws Exception {
+        executors.awaitGreeted(EXECUTORS);
+        Hops.defineIn(spark);
+        Hypercube.expect(spark.sql("SELECT * " + Hops.RING));
+        expected = Outcome.pairwise(spark, TOTALS.formatted("id"));
+        Outcome.of(spark, TOTALS.formatted("id")).assertAnswer(expected);
+    }
+
+    @Test
+    void itTakesNoTaskOfSparksUnlessNobodyAllowedLanes() {
+        long tasks = sparkTasks(), lanes = finishedLanes();
+        Outcome.of(spark, TOTALS.formatted("id")).assertAnswer(expected);
+        long partitions = sparkTasks() - tasks;
+        assertTrue(partitions >= EXECUTORS, partitions + " tasks");
+        assertEquals(lanes, finishedLanes());
+
+        inLanes(TOTALS.formatted("id")).assertAnswer(expected);
+        assertEquals(partitions, sparkTasks() - tasks);
+        assertEquals(partitions, finishedLanes() - lanes);
+    }
+
+    @Test
+    void aLostExecutorCostsOnlyItsOwnPartitions() throws Exception {
+        var before = executors.ids();
+        var crash = new Tripwire(signals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark);
+        long tasks = sparkTasks(), lanes = finishedLanes();
+
+        var outcome = inLanes(TRIPPED);
+        assertTrue(crash.wasReached());
+        Eventually.holds("an executor has died", () -> !executors.ids().containsAll(before));
+        outcome.assertAnswer(expected);
+        assertTrue(sparkTasks() > tasks, "Spark made up for nothing");
+        assertTrue(finishedLanes() > lanes, "The other executors' results were thrown away");
+    }
+
+    @Test
+    void aMistakeFailsInSparksWordsWhileOtherLanesStillRun() {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        try {
+            // The first partition meets the mistake, and the lanes of all others wait at the gate.
+            String sql =
+                    "SELECT if(spark_partition_id() = 0, 1 DIV (total - total), tripwire(total)) FROM (%s) AS t(src, total)"
+                            .formatted(TOTALS.formatted("id"));
+            var failure = assertThrows(ArithmeticException.class, () -> inLanes(sql));
+            assertTrue(failure.getMessage().startsWith("[DIVIDE_BY_ZERO]"), failure.getMessage());
+        } finally {
+            gate.release();
+        }
+    }
+
+    @Test
+    void aCancelledJobFailsAtOnceAndItsLanesAreNotLeftToSpark() throws Exception {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        long tasks = sparkTasks();
+        try {
+            var query = CompletableFuture.supplyAsync(
+                    () -> inGroup("wide", () -> inLanes(TRIPPED)), work -> new Thread(work).start());
+            Eventually.holds("a lane has begun", gate::wasReached);
+            assertFalse(query.isDone());
+
+            spark.sparkContext().cancelJobGroup("wide");
+            var failure = assertThrows(ExecutionException.class, query::get);
+            assertTrue(failure.getMessage().contains("cancelled"), failure.getMessage());
+            assertTrue(runtime().awaitsExecutors(), "The lanes are still at the gate");
+        } finally {
+            gate.release();
+        }
+        Eventually.holds("the lanes have ended", () -> !runtime().awaitsExecutors());
+        assertEquals(tasks, sparkTasks(), "Killed lanes were left to Spark");
+        inLanes(TOTALS.formatted("id")).assertAnswer(expected);
+    }
+
+    private <T> T inGroup(String group, Supplier<T> work) {
+        spark.sparkContext().setJobGroup(group, group, true);
+        return work.get();
+    }
+
+    private Outcome inLanes(String sql) {
+        return WideJobs.allowing(spark.sparkContext(), () -> Outcome.of(spark, sql));
+    }
+
+    private long sparkTasks() {
+        return Hypercube.tasksLaunched(spark.sparkContext());
+    }
+
+    private long finishedLanes() {
+        return runtime().wideJobs().finishedLanes();
+    }
+
+    private DriverRuntime runtime() {
+        return DriverRuntime.of(spark.sparkContext());
+    }
+}
