@@ -11,12 +11,11 @@ import java.util.Optional;
  *
  * <p>An executor has a lane for each core. The next goes to the analyst who has fewest, and then to the oldest job. The
  * lanes of a query that is held to its share are lent to the others, and an interactive query's first lanes need not wait
- * for a long partition to end. The caller holds a lock around each call.
+ * for a long partition to end. {@link FairShares} holds only so many queries, which bounds the lanes.
+ *
+ * <p>The caller holds a lock around each call.
  */
 public final class LaneScheduler<J extends LaneScheduler.Job> {
-    /** Paused lanes keep their memory, so there must not be many. */
-    private static final int MOST_LANES_FOR_A_CORE = 4;
-
     public interface Job {
         String analyst();
 
@@ -81,10 +80,10 @@ public final class LaneScheduler<J extends LaneScheduler.Job> {
     private boolean hasRoom(J job, int own, int all, int unheld) {
         if (job.isHeld()) {
             // It must not take the lanes that it has lent. But it keeps one, or busy others would stop it altogether.
-            return all < cores || lanesByJob.get(job) == 0 && all < MOST_LANES_FOR_A_CORE * cores;
+            return all < cores || lanesByJob.get(job) == 0;
         }
         int reserve = Math.max(1, cores / 2);
         boolean isUrgent = job.isInteractive() && own < reserve;
-        return all < MOST_LANES_FOR_A_CORE * cores && unheld < cores + (isUrgent ? reserve : 0);
+        return unheld < cores + (isUrgent ? reserve : 0);
     }
 }

@@ -81,14 +81,14 @@ class LaneSchedulerTest {
     }
 
     @Test
-    void lanesAreBoundedHoweverManyQueriesAreHeld() {
+    void runawaysThatBeginInTurnLeaveTheNextQueryAllCores() {
         var all = new StringBuilder();
         for (char name = 'a'; name <= 'f'; name++) {
             var job = new WaitingJob(name, "analyst " + name);
             all.append(started());
             job.isHeld = true;
         }
-        assertEquals("aaaabbbbccccdddd", all.toString());
+        assertEquals("aaaabbbbccccddddeeeeffff", all.toString());
     }
 
     @Test

@@ -48,8 +48,14 @@ private[spark] final class StageLineage private (
     if (!own.listener.ledger.grant(Work.StoredRows(rows.id), rows.partitions.indices, movedRows, FetchReason.Recovery))
       throw exhausted
 
-  /** Has a task that waits for a table of these rows give its slot back, if such tasks have left none to compute them in. */
-  def displaces(task: Long): Boolean = {
+  /**
+   * Has a task that waits for a table of these rows give its slot back, if such tasks have left none to compute them in.
+   * A lane, of which Spark's scheduler knows nothing, always gives way, since computing the rows may need every lane.
+   */
+  def displaces(task: Long): Boolean =
+    if (runtime.scheduler.ended(Seq(task)).nonEmpty) synchronized(!latest.isDone) else displacesFromItsSlot(task)
+
+  private def displacesFromItsSlot(task: Long): Boolean = {
     val isDue = synchronized {
       !latest.isDone && nextCheck.isOverdue() && { nextCheck = CheckPause.fromNow; true }
     }

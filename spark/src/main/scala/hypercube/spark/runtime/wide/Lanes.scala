@@ -19,7 +19,7 @@ import org.apache.spark.sql.hypercube.{HeldTasks, LaneTask}
 /**
  * Computes an executor's partitions of wide jobs. A lane is a thread that computes one, in the place of a task.
  *
- * Lanes take none of Spark's slots, and no thread of the passes, since they may wait for either when a layout is lost.
+ * Lanes have threads of their own, since they wait for the reduction's threads when a layout is lost.
  *
  * @param reportFailure tells the driver, by the numbers of the job and of the result, and may block
  */

@@ -1,7 +1,7 @@
 package hypercube.spark.runtime.wide
 
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executor, Executors, TimeUnit}
-import java.util.concurrent.atomic.AtomicLong
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.collection.concurrent
 import scala.concurrent.ExecutionContext
@@ -32,6 +32,9 @@ private final class WideJob(
   /** The executors that have yet to answer. */
   private val awaited: concurrent.Map[String, Seq[LaneAssignment]] = new ConcurrentHashMap(byExecutor.asJava).asScala
 
+  /** Those, and the ones whose answers are still being read. */
+  private val unsettled: AtomicInteger = new AtomicInteger(byExecutor.size)
+
   /** The results that are expected of lanes. Whoever removes one decides where it comes from. */
   private val open: java.util.Set[Int] = ConcurrentHashMap.newKeySet[Int]()
 
@@ -55,13 +58,13 @@ private final class WideJob(
     case other => throw new IllegalArgumentException(s"$other is not about a wide job")
   }
 
-  private def receive(executor: String, reply: Array[Byte]): Unit = for (own <- awaited.remove(executor)) {
+  private def receive(executor: String, reply: Array[Byte]): Unit = if (awaited.remove(executor).isDefined) {
     try {
       for ((result, outcome) <- MessageSerializer.read[LaneResults](reply).byNumber if open.remove(result)) {
         finished.incrementAndGet()
         divided.accept(result, outcome)
       }
-      leaveToSpark(own.map(_.result))
+      leaveTheRestOnceAllHaveAnswered()
     } catch {
       case failure: Throwable => divided.fail(new SparkException("A job's results could not be read", failure))
     }
@@ -71,7 +74,12 @@ private final class WideJob(
   private def giveUp(executor: String): Unit = for (own <- awaited.remove(executor)) {
     leaveToSpark(own.map(_.result))
     stop(Set(executor))
+    leaveTheRestOnceAllHaveAnswered()
   }
+
+  /** As one job, since Spark limits the size of each job's results. */
+  private def leaveTheRestOnceAllHaveAnswered(): Unit =
+    if (unsettled.decrementAndGet() == 0) leaveToSpark(open.asScala.toSeq.sorted)
 
   private def leaveToSpark(results: Seq[Int]): Unit = divided.leaveToSpark(results.filter(open.remove))
 
