@@ -92,3 +92,4 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Groups, sorts and windows over batches](vector-grouping.md)
 - [Joins as vector operators](vector-joins.md)
 - [From the shards to the result in batches](vector-pipelines.md)
+- [Wide jobs: launching a job without Spark's scheduler](wide-jobs.md)
