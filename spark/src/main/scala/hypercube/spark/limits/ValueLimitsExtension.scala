@@ -69,19 +69,20 @@ private object MeasureLocalValues extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = {
     val definitions = plan.collectWithSubqueries { case definition: CTERelationDef => definition }
     val readingTables = definitions.foldLeft(Set.empty[Long]) { (known, definition) =>
-      if (isLocal(definition, known)) known else known + definition.id
+      if (readsNoTable(definition, known)) known else known + definition.id
     }
     plan.transformUpWithSubqueries {
-      case operator @ (_: Project | _: Filter) if isLocal(operator, readingTables) => operator.mapExpressions(measured)
+      case operator @ (_: Project | _: Filter) if readsNoTable(operator, readingTables) =>
+        operator.mapExpressions(measured)
       case declaration: CreateVariable => declaration.mapExpressions(_.mapChildren(MeasuredValue(_, isKept = true)))
     }
   }
 
-  private def isLocal(plan: LogicalPlan, readingTables: Set[Long]): Boolean = plan match {
+  private def readsNoTable(plan: LogicalPlan, readingTables: Set[Long]): Boolean = plan match {
     case _: LocalRelation | _: OneRowRelation => true
     case reference: CTERelationRef => !reference.recursive && !readingTables(reference.cteId)
     case _: LeafNode => false
-    case _ => plan.children.forall(isLocal(_, readingTables))
+    case _ => plan.children.forall(readsNoTable(_, readingTables))
   }
 
   private def measured(expression: Expression): Expression = expression match {
