@@ -53,7 +53,27 @@ Task ids come from Spark's own counter. A range of their own was rejected, since
 
 ## What each change gained
 
-Not yet measured.
+Lanes are the only difference between the two builds: `753e93a2`, and that with the change of `e29f0162`. They ran in turn on 32 quiet cores, three times each. **The first run of each passed the time limit that it was given, so there are two figures and not three.**
+Why the first runs were slower is not known. Every answer of the other runs matched DuckDB's.
+
+`bench/run gateway --machines 16 --queries 10 --warm-up 1`, securities, magnified 3,000 times. For each query:
+
+| | Spark's tasks | The gateway's CPU, s | Its messages |
+|---|--:|--:|--:|
+| Before | 415, 415 | 2.82, 2.87 | 7,919, 7,870 |
+| With lanes | 104, 104 | 2.58, 2.63 | 5,860, 5,895 |
+
+`bench/run race --small --scale 8 --queries 100`, securities, on four machines and not magnified:
+
+| | Wall, s | Executors' CPU, s | The gateway's CPU, s | Spark's tasks |
+|---|--:|--:|--:|--:|
+| Before | 36.0, 47.3 | 498, 535 | 168, 171 | 1,925 |
+| With lanes | 38.1, 35.8 | 552, 512 | 165, 161 | 1,397 |
+
+**Three quarters of the tasks are gone, and the night is no faster.** Four machines never waited for Spark's scheduler. The whole command's CPU time was 1.6% higher with lanes.
+
+We expected the gateway's CPU time to fall with the tasks, at 3.9 ms each, which would have been 1.2 s. It fell by 0.24 s. The figure includes a cold JIT compiler, and 5,900 messages for a query remain. Neither has been profiled, so that is the next step.
+The goal is 5 tasks, apart from grids' own, and 0.8 s.
 
 ## What is left
 
