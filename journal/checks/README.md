@@ -25,6 +25,7 @@ How the promises were tested, and what each check found.
 - [Testing the join from outside](fuzzing.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)
 - [Fuzzing what we parse](hostile-bytes.md)
+- [Lanes, double losses and crowds](lanes-and-crowds.md)
 - [The last check](last-check.md)
 - [Where the documents promised less than the brief](limits-against-the-brief.md)
 - [Trying to break resumed nights, pins, `since` and loads](resumed-nights-and-loads.md)

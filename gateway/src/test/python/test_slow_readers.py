@@ -14,6 +14,7 @@ from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
+from known_issue import known_issue
 
 HEAP_MB, RESULT_MB = 600, 100
 
@@ -118,6 +119,7 @@ MANY = 1000 * HEAP_MB
 ONE_LONG_CELL = "SELECT repeat('x', if(id = 0, 100000, 1)) FROM range(20000)"
 GATHERINGS = {
     "show": lambda spark: spark.sql(WIDE % 30).show(MANY),
+    "show of large partitions": lambda spark: spark.sql(WIDE % 4).show(MANY),
     "show of unordered rows": lambda spark: spark.sql(WIDE % 30).repartition(12).show(MANY),
     "show without a cut": lambda spark: spark.sql(WIDE % 30).show(MANY // 6, truncate=False),
     "show of all rows": lambda spark: spark.sql(WIDE % 30).show(3 * MANY),
@@ -146,3 +148,14 @@ def test_gathering_more_rows_than_the_heap_holds_is_refused(small_gateway: Gatew
     assert spark.sql(WIDE % 30)._show_string(10_000, truncate=False).count("\n") == 10_004
     answer = spark.sql("SELECT 1").first()
     assert answer == (1,), "the gateway no longer answers"
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("way", ["take", "tail"])
+@known_issue("long-take-kills-executor", fails_with="it was not refused in time")
+def test_taking_more_rows_than_a_task_can_hold_is_refused(small_gateway: Gateway, way: str) -> None:
+    spark = small_gateway.connect()
+    spark.client.set_retry_policies([])
+    with pytest.raises(SparkConnectGrpcException) as refusal:
+        getattr(spark.sql(WIDE % 30), way)(MANY)
+    assert "LIMIT_REACHED" in str(refusal.value), "it was not refused in time"
