@@ -35,7 +35,7 @@ The crowd stopped at 90 s, and the night ended at 128 s. All 748 of the crowd's 
 
 ## Found in the lanes
 
-All three were found by reading, and only the first was reproduced. `913d781f` addresses them.
+All three were found by reading, and only the first was reproduced. `913d781f` addresses them. With it, the small query took 2 to 4 s beside one to six runaways, and 3 s alone. The other two mends were only read.
 
 1. An executor had at most four lanes for each core, paused ones included. Each runaway takes a lane for every core before it is held, so four took them all. A unit test pinned that very state as right.
 2. Each executor's leftovers became a job of their own, and Spark limits the size of results for each job.
