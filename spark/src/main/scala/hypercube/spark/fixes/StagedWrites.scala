@@ -144,7 +144,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 object StagedWrites {
 
   /** Begins the name of a file that fails a folder's readers until a write has made it whole. */
-  val MarkerPrefix: String = "part-unfinished-write-"
+  val MarkerPrefix: String = WriteMarker.PREFIX
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"

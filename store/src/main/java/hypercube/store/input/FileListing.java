@@ -2,7 +2,7 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.spark.fixes.StagedWrites;
+import hypercube.spark.fixes.WriteMarker;
 import hypercube.store.disk.ConfirmedReads;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.ParallelIo;
@@ -187,7 +187,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
     }
 
     private static void collect(FileSystem system, FileStatus entry, Set<FileStatus> files) throws IOException {
-        if (entry.getPath().getName().startsWith(StagedWrites.MarkerPrefix())) {
+        if (entry.getPath().getName().startsWith(WriteMarker.PREFIX)) {
             throw new CodedException(
                     ErrorCode.UNSUPPORTED_INPUT,
                     "%s shows that a write is changing that folder, or crashed while it did. Load it once a write there has succeeded."
