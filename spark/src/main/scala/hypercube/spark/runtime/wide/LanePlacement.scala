@@ -42,7 +42,7 @@ private final class LanePlacement(executors: Set[String]) {
         case narrow: NarrowDependency[_] if isDirect(narrow) => narrow.getParents(partition).map(lineage(narrow.rdd, _))
         case _ => Seq(None)
       }
-      Option.when(below.forall(_.isDefined))((rdd, partition) :: below.toList.flatMap(_.get))
+      Option.when(below.forall(_.isDefined))(List[(RDD[_], Int)](rdd -> partition) ++ below.flatMap(_.get))
   }
 
   private def isDirect(dependency: NarrowDependency[_]): Boolean =

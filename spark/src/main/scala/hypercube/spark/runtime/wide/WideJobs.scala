@@ -6,6 +6,7 @@ import scala.util.Try
 
 import hypercube.spark.runtime.DriverRuntime
 import org.apache.spark.SparkContext
+import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.{DividedJob, SparkJob}
 import org.apache.spark.sql.hypercube.SchedulerProbes
 
@@ -30,7 +31,8 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
   }
 
   private def prepare(job: SparkJob, divided: DividedJob): Option[WideJob] = {
-    val (rdd, partitions) = (divided.rdd, divided.partitions)
+    val rdd: RDD[_] = divided.rdd
+    val partitions: IndexedSeq[Int] = divided.partitions
     val placement = new LanePlacement(runtime.executorMemory.keySet)
     val placed = partitions.indices.flatMap(result => placement.executorOf(rdd, partitions(result)).map(_ -> result))
     Option.when(placed.size >= WideJobs.FewestPartitions) {
