@@ -22,6 +22,11 @@ with `HAVING count(*) > 10000` is common and sound, so a lower bound on a `count
 My first version also refused `ORDER BY sum(amount) DESC LIMIT 100`, as a filter on a rank. But the varied night has that query, and there it plainly means the largest senders in the new rings.
 It sets no threshold, and nobody takes it for all alerts. So it stays, as does `max_by`.
 
+**Thresholds in other forms.** The first fix listed the expressions that are tests, and took a subquery with one value for a constant. Both were guesses: `sign(count(*) - 4)` is a test, and
+`(SELECT count(*) ...) >= 5` lets old tuples through. Now the expressions that may take an aggregate are listed, and a subquery is a constant only under `VERSION AS OF`. Looking for the same kind found a third guess:
+that a `NOT IN` without aggregates only ever gains rows. It loses some through `EXCEPT`, an outer join or a second negation, so `Exclusions` lists the steps that keep their rows.
+Evaluating such a subquery over both the old and the present rows would be exact, but reads every old tuple, which is what `since` is there to avoid.
+
 **Replaced tables.** Comparing a reload with the old rows would need keys, and a join of both. Refusing would stop the night of a site that reloads its accounts daily, for a result that misses nothing.
 So `ReplacedTables` adds a note for each table that had rows in version V and now has only later ones. That needs no record of the statement, and manifests outlive their versions, so it also works in older stores and after `expire`.
 

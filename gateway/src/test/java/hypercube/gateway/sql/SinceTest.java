@@ -8,7 +8,6 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.Hypercube;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +71,11 @@ class SinceTest {
             SINCE VERSION 0 SELECT max(_version) FROM party                                                      | 70
             SINCE VERSION 1 SELECT count(*) FROM party                                                           | 0
             SINCE VERSION 2 SELECT _version FROM pay                                                             | 3
-            SINCE VERSION 2 SELECT day FROM pay WHERE day > (SELECT avg(day) FROM pay)                           | 6
+            SINCE VERSION 2 SELECT day FROM pay WHERE day > (SELECT avg(day) FROM pay VERSION AS OF 2)           | 6
+            SELECT day FROM since(TABLE(pay), 2) WHERE day > (SELECT avg(day) FROM pay)                          | 6
+            SINCE VERSION 2 SELECT round(avg(day), 1) - count(*) * 2 FROM pay                                    | 4.0
+            SINCE VERSION 2 SELECT coalesce(sum(day * 1.5), 0) / sum(count(*)) OVER () * 0 + 1e0 FROM pay GROUP BY src | 1.0
+            SINCE VERSION 2 SELECT day FROM pay a WHERE NOT EXISTS (SELECT 1 FROM pay WHERE day > a.day)         | 6
             SINCE VERSION 2 SELECT id FROM party LEFT SEMI JOIN pay ON id = src AND day > 1                      | ""
             SINCE VERSION 2 SELECT id FROM party LEFT SEMI JOIN pay ON id = src AND day > 5                      | 3
             SINCE VERSION 2 SELECT count(*) FROM pay GROUP BY ROLLUP(src)                                        | 1 1
@@ -113,6 +116,15 @@ class SinceTest {
             SELECT src FROM pay EXCEPT SELECT id FROM party                              | Except
             SELECT * FROM party WHERE (SELECT count(*) FROM pay WHERE src = id) > 1               | what a subquery gives
             SELECT * FROM party WHERE id = 1 OR id IN (SELECT src FROM pay)                       | what a subquery gives
+            SELECT id FROM party WHERE id = 3 AND (SELECT count(*) FROM pay WHERE src = 3) >= 2   | what a subquery gives
+            SELECT id, sign((SELECT count(*) FROM pay) - 5) FROM party                            | what a subquery gives
+            SELECT id FROM party WHERE (SELECT count(*) FROM pay) NOT IN (SELECT id FROM range(6)) | what a subquery gives
+            SELECT id FROM party GROUP BY id HAVING id = 1 OR id IN (SELECT src FROM pay)         | what a subquery gives
+            SELECT id FROM party GROUP BY id HAVING (SELECT count(*) FROM pay) > 5                | what a subquery gives
+            SELECT id FROM party WHERE id NOT IN (SELECT src FROM pay WHERE day = (SELECT max(day) FROM pay)) | let an old tuple through
+            SELECT id FROM party WHERE id NOT IN (SELECT id FROM party EXCEPT SELECT src FROM pay) | let an old tuple through
+            SELECT id FROM party WHERE id NOT IN (SELECT id FROM party WHERE id NOT IN (SELECT src FROM pay)) | let an old tuple through
+            FROM party ANTI JOIN (SELECT id i FROM party LEFT JOIN pay ON id = src WHERE src IS NULL) ON id = i | let an old tuple through
             SELECT src FROM pay GROUP BY src HAVING src IN (SELECT dst FROM pay)         | it tests groups
             FROM party JOIN (SELECT * FROM pay WHERE rand() < 0.5) ON id = src                    | depend on chance
             FROM range(3)                                                                | no table that has versions
@@ -157,6 +169,12 @@ class SinceTest {
                 "SELECT count_if(big) FROM (SELECT boolean(n div 2) big FROM counts)",
                 "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party EXCEPT SELECT src FROM counts WHERE n >= 2)",
                 "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party LEFT JOIN (SELECT * FROM counts WHERE n >= 2) ON id = src WHERE src IS NULL)",
+                "SELECT src, sign(count(*) - 1) AS alert FROM pay GROUP BY src",
+                "SELECT src, count(*) div 2 AS alert FROM pay GROUP BY src",
+                "SELECT src, int(n / 2), least(n, 2) FROM counts",
+                "SELECT src, round(count(*) / 4) FROM pay GROUP BY src",
+                "SELECT src, nullif(n, 1) FROM counts",
+                "SELECT src, array('', '', 'alert')[n] FROM counts",
                 "SELECT src, count(*) BETWEEN 2 AND 9 FROM pay GROUP BY src",
                 "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
                 "SELECT src FROM counts LATERAL VIEW explode(array_repeat(1, int(n) - 1)) AS one",
@@ -171,17 +189,6 @@ class SinceTest {
             assertTrue(failure.message().contains("count_if(_version <= 2)"), failure.message());
             assertTrue(failure.message().contains("since(TABLE(name), 2)"), failure.message());
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT src, sign(count(*) - 1) AS alert FROM pay GROUP BY src",
-                "SELECT id FROM party WHERE id = 3 AND (SELECT count(*) FROM pay WHERE src = 3) >= 2"
-            })
-    @KnownIssue(name = "since-allows-indirect-threshold", failsWith = "nothing was thrown")
-    void refusesAThresholdThatIsNoConditionOnAGroup(String sql) {
-        assertEquals(ErrorCode.BAD_SQL, failureOf("SINCE VERSION 2 " + sql).code());
     }
 
     @Test

@@ -2,16 +2,17 @@ package hypercube.spark.since
 
 import hypercube.spark.logical.FlattenedJoins
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, CountIf, Max}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction, Count, CountIf, Max}
 import org.apache.spark.sql.catalyst.plans.{FullOuter, LeftAnti, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.types.DoubleType
 
 /**
  * Refuses a query in which a condition tests an aggregate. Under `since` an aggregate
  * covers only the new tuples, so `HAVING count(*) >= 5` would miss the account whose fifth transfer has just arrived.
  *
- * It follows each aggregate through the plan. A value that depends on one may be shown, computed with, sorted by and
- * aggregated again. Every other use is refused, also by a step that is not known here.
+ * It follows each aggregate through the plan. A value that depends on one may be shown, sorted by, aggregated again,
+ * and used in the four basic operations. Every other use is refused, also by a step or a function that is not known here.
  */
 private final class AggregateTests(version: Long) {
   import AggregateTests._
@@ -43,13 +44,13 @@ private final class AggregateTests(version: Long) {
         case expand: Expand => below.inPlaces(expand.output, expand.projections.map(_.map(below.feed)))
         case _: Project | _: Aggregate | _: Window | _: Sort | _: Deduplicate | _: RepartitionOperation |
             _: RebalancePartitions =>
-          if (step.expressions.exists(_.exists(below.isTestedBy))) refuse()
+          if (!step.expressions.forall(below.areOnlyShownBy)) refuse()
           below.after(step)
         case _ => if (step.expressions.exists(below.feed)) refuse() else below
       }
   }
 
-  /** A subquery that gives one value for the whole query reads all rows, and is a constant. */
+  /** [[TuplesByAge]] refuses the subqueries that give a value. */
   private def followSubqueries(value: Expression, isExclusion: Boolean): Unit = value match {
     case Not(test) => followSubqueries(test, !isExclusion)
     case exists: Exists => val _ = follow(exists.plan, isExclusion)
@@ -65,7 +66,7 @@ private final class AggregateTests(version: Long) {
   }
 
   private def refuse(): Nothing = Since.refuse(
-    "it tests an aggregate or a window function, and a group can have both old and new rows. " +
+    "it tests an aggregate or a window function, or passes one to a function, and a group can have both old and new rows. " +
       "To test each whole group, run it without --since or SINCE VERSION; " +
       s"`HAVING count(*) >= 5 AND count_if(_version <= $version) < 5` then gives the groups that have newly passed, " +
       s"and `AND max(_version) > $version` those that have a new row. " +
@@ -73,6 +74,18 @@ private final class AggregateTests(version: Long) {
 }
 
 private object AggregateTests {
+
+  private def widens(cast: Cast): Boolean =
+    Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.dataType == DoubleType
+
+  /** `nullif(divisor, 0)`, which only keeps a division from failing. */
+  private object NonZero {
+    def unapply(divisor: Expression): Option[Expression] = divisor match {
+      case cast: Cast if widens(cast) => unapply(cast.child)
+      case NullIf(value, IntegerLiteral(0), _) => Some(value)
+      case _ => None
+    }
+  }
 
   /**
    * What is known of the aggregates below a step.
@@ -90,14 +103,22 @@ private object AggregateTests {
       case _ => false
     }
 
-    def isTestedBy(value: Expression): Boolean = value match {
-      case _: Predicate | _: SubqueryExpression => value.children.exists(feed)
-      case If(condition, _, _) => feed(condition)
-      case CaseWhen(branches, _) => branches.exists { case (condition, _) => feed(condition) }
-      case CountIf(condition) => feed(condition)
-      case total: AggregateExpression => total.filter.exists(feed)
-      // BETWEEN names its operand once, and its comparisons have only that name.
-      case shared: With => shared.child.isInstanceOf[Predicate] && shared.defs.exists(feed)
+    /** Whether the value only passes aggregates on. Any function with a step in it, such as `sign`, is a threshold. */
+    def areOnlyShownBy(value: Expression): Boolean = value match {
+      case _ if !value.children.exists(feed) => true
+      case Divide(dividend, NonZero(divisor), _) => areOnlyShownBy(dividend) && areOnlyShownBy(divisor)
+      case _ => keepsMagnitude(value) && value.children.forall(areOnlyShownBy)
+    }
+
+    private def keepsMagnitude(value: Expression): Boolean = value match {
+      case _: CountIf => false
+      case total: AggregateExpression => !total.filter.exists(feed)
+      case cast: Cast => widens(cast)
+      case Round(_: AggregateExpression, IntegerLiteral(places), _) => places >= 0
+      case part: ExtractValue => !part.children.tail.exists(feed)
+      case _: Add | _: Subtract | _: Multiply | _: Divide | _: TryDivide | _: UnaryMinus | _: Coalesce => true
+      case _: AggregateFunction | _: WindowExpression | _: WindowFunction | _: WindowSpecDefinition => true
+      case _: Alias | _: SortOrder | _: CreateNamedStruct | _: CreateArray => true
       case _ => false
     }
 

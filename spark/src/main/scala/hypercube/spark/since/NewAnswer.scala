@@ -57,6 +57,7 @@ private final class NewAnswer(version: Long) {
     // Here a subquery can only read all rows, which would overlook an old group that a new row lets through.
     case Filter(condition, _) if TuplesByAge.witnessesIn(condition).nonEmpty =>
       Since.refuse("it tests groups, or rows after a DISTINCT or LIMIT, with EXISTS or IN; test the rows before that")
-    case _ => ()
+    case Filter(condition, _) => val _ = TuplesByAge.checkedWitnesses(condition)
+    case _ => step.expressions.foreach(TuplesByAge.requirePlain)
   }
 }

@@ -49,7 +49,9 @@ private final class TuplesByAge(version: Long) {
         lefts ++ fresh(join.right).map(branch => join.copy(left = old(join.left), right = branch, joinType = Inner))
       case _: InnerLike | RightOuter =>
         rights ++ fresh(join.left).map(branch => join.copy(left = branch, right = old(join.right), joinType = Inner))
-      case LeftAnti => lefts
+      case LeftAnti =>
+        Exclusions.requireGrowing(join.right)
+        lefts
       case LeftSemi if !readsVersions(join.right) => lefts
       case LeftSemi =>
         val metByNew = join.copy(left = old(join.left), right = allFresh(join.right))
@@ -130,23 +132,30 @@ private object TuplesByAge {
     case _ => false
   }
 
-  /** NOT EXISTS and NOT IN read all rows. A new row can only make them false. */
-  private def checkedWitnesses(condition: Expression): Seq[Expression] = {
+  /** Whether a load can change the plan's rows, which it cannot do to those of a table as of a version. */
+  def followsLoads(plan: LogicalPlan): Boolean = plan.exists {
+    case table: DataSourceV2Relation => readsVersions(table) && table.timeTravelSpec.isEmpty
+    case step => step.subqueries.exists(followsLoads)
+  }
+
+  /** NOT EXISTS and NOT IN read all rows. A new row must only be able to make them false. */
+  def checkedWitnesses(condition: Expression): Seq[Expression] = {
     val witnesses = witnessesIn(condition)
     FlattenedJoins.conjuncts(condition).foreach {
-      case Not(_: Exists | _: InSubquery) => ()
+      case Not(exists: Exists) => Exclusions.requireGrowing(exists.plan)
+      case Not(InSubquery(values, list)) =>
+        values.foreach(requirePlain)
+        Exclusions.requireGrowing(list.plan)
       case test => if (!witnesses.contains(test)) requirePlain(test)
     }
     witnesses
   }
 
-  /** A subquery that gives one value for the whole query, such as an average, is a constant. */
-  private def requirePlain(value: Expression): Unit = value.foreach {
-    case constant: ScalarSubquery if !constant.isCorrelated => ()
-    case subquery: SubqueryExpression if readsVersions(subquery.plan) =>
+  def requirePlain(value: Expression): Unit = value.foreach {
+    case subquery: SubqueryExpression if followsLoads(subquery.plan) =>
       Since.refuse(
         "a new row may change what a subquery gives for an old one. Write it as a join, or as an EXISTS or IN that " +
-          "is joined to the rest of the WHERE clause by AND")
+          "is joined to the rest of the WHERE clause by AND, or fix its tables with VERSION AS OF")
     case _ => ()
   }
 
