@@ -167,6 +167,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join read rows that had been deleted from a Delta table](filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](finder-gives-up-after-one-try.md)
 - [A query's first estimate covered only some of its joins](first-estimate.md)
+- [A session's first `VALUES` list was rounded](first-values-list-is-rounded.md)
 - [Wrong answers that later releases of Spark have fixed](fixed-in-later-sparks.md)
 - [93 queries waited for ever for covering queries that nobody ran](followed-cover-never-ends.md)
 - [Filters on a site's own tables lost NaN and -0.0](foreign-filter-skips-nan-and-zero.md)

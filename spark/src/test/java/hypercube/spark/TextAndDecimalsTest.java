@@ -373,7 +373,6 @@ class TextAndDecimalsTest {
     }
 
     @Test
-    @KnownIssue(name = "first-values-list-is-rounded", failsWith = "It was rounded")
     void norIsTheListInASessionsFirstStatement() {
         var first = LocalSpark.mendedSession(mended).sql("SELECT min(x) FROM VALUES 1.4, 2::DECIMAL(38) AS v(x)");
         assertEquals("[[1.4]]", "" + first.collectAsList(), "It was rounded");
