@@ -44,6 +44,16 @@ A link where a partition's new folder must be is refused. Moving files through i
 It found three faults of the first version. Spark's in-memory catalog does not move a renamed table's partitions, so the new table of `saveAsTable` read as empty. A passing failure could lose the `_SUCCESS` of a dynamic overwrite. Both are mended.
 And a new folder reads as empty, to a reader with its own schema, until its markers are there and before any row is. [A later check](../checks/writes-and-clients.md) closed that, except on object stores.
 
+## Two gaps that markers left
+
+**A new folder on an object store** read as empty, since the write's hidden claim made it exist before any marker did. Keeping the claim beside the folder would have had every writer list the parent, which it may not be allowed to.
+So the folder now begins as a marker, by the rename of a folder that holds only that. A move of the file alone needs its parent on some stores, and a file that is being created has no bytes yet, which readers skip.
+Each write has its own, or one that gives up would uncover another's claim. A commit lists them all among the files that it removes, so the next write repairs a crash as before.
+
+**A listing that outlasts a whole commit** sees one partition before it and another after it. No writer can prevent that: both states are right when they are seen, and a writer could only spoil the first by renaming old files, which would fail every earlier reader.
+A reader can find it out. A write that shows in a listing had all its files in place, and Spark puts the write's id into their names, so a second listing must have no more of them. `load` and `RequireWholeWrites` do that, which doubles the cost of listing Spark's files; it was not timed.
+They refuse and do not list again, since the partitions' types have been inferred by then. Stock Spark, several paths with wildcards, and a catalog's partitioned tables are not reached.
+
 ## Cost
 
 Overwrites on a local disk, in turn with Spark's own committer in one embedded engine, on a heavily loaded machine. These are the seconds of three runs after a first. The earlier `StagedWrites` was not timed.

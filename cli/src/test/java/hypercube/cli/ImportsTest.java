@@ -31,7 +31,7 @@ class ImportsTest {
     private static final List<String> ORDER = List.of(("spark spark.fixes spark.limits spark.since spark.rings"
                     + " spark.foreign spark.query spark.planner spark.exec spark.layout spark.ledger spark.logical"
                     + " spark.runtime shims core.schedule core.plan core.reduce core.vector core.layout core.shuffle"
-                    + " core.join core.route core.stats core.report core.exchange core.tile core.query core.error")
+                    + " core.join core.route core.stats core.report core.exchange core.tile core.query core.files core.error")
             .split(" "));
 
     private static JavaClasses ours;

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.fixes.StagedWrites;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.util.Arrays;
@@ -193,9 +192,24 @@ class InterruptedWritesTest {
     }
 
     @Test
-    @KnownIssue(name = "new-folder-empty-on-object-store", failsWith = "left []")
     void norIsItOnAnObjectStore() throws IOException {
         assertIsWholeOrUnreadable("copying", "result");
+    }
+
+    @Test
+    void theNextWriteRepairsANewFolderOnAnObjectStore() throws IOException {
+        for (int step = 1; ; step++) {
+            String folder = new Path(freshPath("copying"), "result").toString();
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
+                    .of(() -> spark.range(1, 4, 1, 2).write().csv(folder));
+            spark.range(4, 5).write().mode("append").csv(folder);
+            var ids = read(() -> spark.read().schema("id BIGINT").csv(folder)).orElseThrow();
+            assertTrue(
+                    ids.equals(List.of(1L, 2L, 3L, 4L)) || !run.isConfirmed && ids.equals(List.of(4L)), run + "" + ids);
+            if (!run.hasStruck()) {
+                break;
+            }
+        }
     }
 
     private static void assertIsWholeOrUnreadable(String disk, String name) throws IOException {

@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
-import hypercube.testing.KnownIssue;
+import hypercube.store.input.FileListing;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.fs.FileStatus;
@@ -219,9 +222,27 @@ class RepeatedWritesTest {
         assertEquals(List.of(10L, 11L), rows.get());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/*", "/part=*/*.parquet"})
+    void aListingThatOutlastsAnAppendIsRefused(String wildcard) {
+        String path = "gated:" + out + wildcard;
+        appendDuringTheNextListing();
+        var refusal = assertThrows(CodedException.class, () -> spark.read().parquet(path));
+        assertEquals(ErrorCode.TABLE_CHANGED, refusal.code());
+        assertEquals(4, spark.read().parquet(path).count());
+    }
+
     @Test
-    @KnownIssue(name = "slow-listing-sees-part-of-append", failsWith = "A part of the append is read")
-    void aListingThatOutlastsAnAppendHasAllOfItOrNone() {
+    void soIsThatOfALoad() {
+        var hadoop = spark.sessionState().newHadoopConf();
+        appendDuringTheNextListing();
+        var refusal = assertThrows(CodedException.class, () -> FileListing.of("gated:" + out, hadoop));
+        assertEquals(ErrorCode.TABLE_CHANGED, refusal.code());
+        assertEquals(4, FileListing.of("gated:" + out, hadoop).files().size());
+    }
+
+    /** The append goes to a partition that is yet to be listed, and to a new one. */
+    private void appendDuringTheNextListing() {
         twoPartitions(0).mode("append").parquet(out.toString());
         GatedFiles.afterListing.set(() -> spark.range(10, 12)
                 .withColumn("part", col("id").minus(9))
@@ -229,9 +250,6 @@ class RepeatedWritesTest {
                 .mode("append")
                 .partitionBy("part")
                 .parquet(out.toString()));
-        long rows = spark.read().parquet("gated:" + out).count();
-        assertNull(GatedFiles.afterListing.get(), "The append met the listing");
-        assertTrue(rows == 2 || rows == 4, "A part of the append is read");
     }
 
     @Test
@@ -354,7 +372,10 @@ class RepeatedWritesTest {
 
         @Override
         public boolean rename(Path from, Path to) throws IOException {
-            pass(beforePublishing);
+            boolean precedesTheTurn = from.getName().startsWith("part-unfinished-write-new-");
+            if (!precedesTheTurn) {
+                pass(beforePublishing);
+            }
             return super.rename(from, to);
         }
 
@@ -364,7 +385,16 @@ class RepeatedWritesTest {
             if (!folder.toString().contains("staging")) {
                 pass(afterListing);
             }
-            return listed;
+            // The local status would look its permissions up by a URI of the scheme file.
+            return Stream.of(listed)
+                    .map(entry -> new FileStatus(
+                            entry.getLen(),
+                            entry.isDirectory(),
+                            1,
+                            entry.getBlockSize(),
+                            entry.getModificationTime(),
+                            entry.getPath()))
+                    .toArray(FileStatus[]::new);
         }
 
         @Override

@@ -83,7 +83,9 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   override def abortJob(job: JobContext): Unit = tidy {
     val (files, root) = (filesOf(job), qualified(job, new Path(path)))
-    new WriteLog(files, root, jobId).discardStaged()
+    val log = new WriteLog(files, root, jobId)
+    log.discardStaged()
+    if (!files.exists(log.folder)) new NewFolderMarker(files, root, jobId).removeOwn()
     if (WriteLog.besideRoot(root, jobId).contains(ownFolder)) files.deleteIfEmpty(root)
   }
 

@@ -25,6 +25,7 @@ private[fixes] final class WriteCommit(
     replaced: Set[Path],
     patience: FiniteDuration) {
   private val log = new WriteLog(files, root, id)
+  private val newFolderMarker = new NewFolderMarker(files, root, id)
   private val added = staged.keys.toSeq.groupMap(_.getParent)(_.getName)
   private var nextSignOfLife = Deadline.now + patience / 10
 
@@ -35,9 +36,13 @@ private[fixes] final class WriteCommit(
   def run(mustBeFirst: Boolean, marksSuccess: Boolean, beforeCommit: () => Unit): Unit = {
     var hasTurn, mayBeCommitted, isCommitted = false
     try {
+      newFolderMarker.placeIfNew()
       awaitTurn()
       hasTurn = true
-      if (mustBeFirst && files.list(root).exists(entry => !WriteLog.isLog(entry.getPath)))
+      if (mustBeFirst && files
+          .list(root)
+          .map(_.getPath)
+          .exists(entry => !WriteLog.isLog(entry) && !NewFolderMarker.isOne(entry)))
         throw new IOException(
           s"Another job has written to $root at the same time, so this one has published nothing. Run it again.")
       val changes = plan()
@@ -120,7 +125,8 @@ private[fixes] final class WriteCommit(
   }
 
   private def plan(): Seq[FolderChange] = {
-    val removed = replaced.toSeq.flatMap(contents).groupMapReduce(_.folder)(_.removed.toSet)(_ ++ _)
+    val removed =
+      (replaced ++ newFolderMarker.present).toSeq.flatMap(contents).groupMapReduce(_.folder)(_.removed.toSet)(_ ++ _)
     for (needed <- added.keys.flatMap(upwardsFrom) if removed.get(needed.getParent).exists(_(needed.getName)))
       throw new IOException(
         s"$needed is a link or a file, and cannot be replaced by a folder in one step. Remove it, or write to another path.")

@@ -163,7 +163,7 @@ private[fixes] object WriteLog {
   /** Where a [[NewFolder]] is put together. */
   val DraftFolder: String = "_draft"
 
-  private val MarkerText =
+  val MarkerText: String =
     """A write is changing this folder, or has crashed while it did. This file is here to fail readers until the folder is whole.
       |The next write to the same path with hypercube's StagedWrites repairs it, even if that appends no rows.
       |""".stripMargin

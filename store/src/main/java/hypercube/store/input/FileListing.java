@@ -2,6 +2,7 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.core.files.PartlyListedWrites;
 import hypercube.spark.fixes.WriteMarker;
 import hypercube.store.disk.ConfirmedReads;
 import hypercube.store.disk.LocationParser;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -61,7 +63,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
                 path = LocationParser.onDisk(location);
             }
             Path qualified = system.makeQualified(path);
-            return ConfirmedReads.readLatest(system, qualified, () -> list(location, system, qualified));
+            return ConfirmedReads.readLatest(system, qualified, () -> listWholeWrites(location, system, qualified));
         } catch (IllegalArgumentException | FileNotFoundException bad) {
             throw new CodedException(
                     ErrorCode.FILE_NOT_FOUND, "Cannot find '%s': %s".formatted(location, bad.getMessage()), bad);
@@ -108,6 +110,22 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
 
     int readsAtOnce() {
         return isLocal(system) ? Runtime.getRuntime().availableProcessors() : REMOTE_FILES_AT_ONCE;
+    }
+
+    private static FileListing listWholeWrites(String location, FileSystem system, Path path) throws IOException {
+        FileListing listing = list(location, system, path);
+        Optional<String> missing = PartlyListedWrites.missingFile(
+                listing.paths(), () -> list(location, system, path).paths());
+        if (missing.isPresent()) {
+            throw new CodedException(
+                    ErrorCode.TABLE_CHANGED,
+                    "A write published %s while %s was listed. Load it again.".formatted(missing.get(), location));
+        }
+        return listing;
+    }
+
+    private List<String> paths() {
+        return files.stream().map(file -> file.getPath().toString()).toList();
     }
 
     private static FileListing list(String location, FileSystem system, Path path) throws IOException {
