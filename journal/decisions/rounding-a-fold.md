@@ -63,3 +63,40 @@ With *v* buckets in sets of *k*, a row between two buckets is copied (*v* − 2)
 | 8, 50 | 350 | 8 | 176 |
 
 This is arithmetic only. Such a cell must index all its tiles as one, and the systems exist for few sizes, so other counts would need coverings that overlap.
+
+## Packing a finer fold
+
+A fifth design needs no change to the join. Take a share that is too large for the workers, and give each worker several of its cells, chosen to share tiles (`FoldPacker`). A cell already holds regions with different tiles.
+For each share up to twice the old one, `FinerFold` lowers the limit on a worker's tiles until the cells no longer fit. It runs only where the busiest worker has over 1.15 times an even share of the points, and only for `--workers` or a long round.
+
+These trials are the planner's figures for the triangle, on 340 counts: each up to 260, and every twentieth up to 2,000. The last two columns are over the old plan's, averaged over the counts that changed.
+
+| Trial | Counts over 1.15 | The worst | The busiest's rows | All rows |
+|---|--:|--:|--:|--:|
+| Points held to 1.15, and the fewest rows for the busiest | 77 | 2.33 | 0.91 | 1.14 |
+| Also one cell more than that, and a price on all rows | 121 | 1.59 | 0.86 | 1.11 |
+| **And building on a worker's least used tiles** | 111 | 1.51 | 0.86 | 1.12 |
+
+The first met the goal most often, by bad bargains: on 100 workers it took 1% off the busiest's rows and added 21% to the total. It also found nothing for 17, 21 and 33 workers, since one light cell too many broke its limit.
+The price is that a percent more of all rows must buy a percent of the busiest's time, taken as the geometric mean of its rows and its points. Ties by the cells' order made columns of cells, with 9 tiles for four, where a block needs 8.
+
+| Every count from 8 to 2,000 | Before | After |
+|---|--:|--:|
+| The busiest has over 1.15 times an even share of the points | 762 | 386 |
+| The worst | 2.33 | 1.51 |
+
+| Workers | Share; cells | The busiest over an even share, before; after | Its rows | All rows |
+|--:|--:|--:|--:|--:|
+| 21 | 4; 20 | 2.33; 1.31 | 0.56 | 1.25 |
+| 32 | 7; 32 | 1.50; 1.12 | 0.87 | 1.17 |
+| 41 | 6; 38 | 1.92; 1.14 | 0.74 | 1.17 |
+| 100 | Unchanged | 1.39 | | |
+| 242 | 11; 226 | 1.42; 1.09 | 0.88 | 1.09 |
+| 127, 250, 1,000 and 2,000 | Unchanged | 1.11, 1.03, 1.09 and 1.03 | | |
+
+**So 386 counts still miss 1.15.** For them, no packing that was found lightens the busiest worker by more than it adds in rows. A better packer might; this one is greedy.
+
+Rings of four and five gain less. Without limits, a ring of five shipped 1.7 times the rows to take a sixth off the busiest's, and its search took up to 6.7 s. So all rows may grow by a third at most, and only folds of 11,000 points are tried,
+which takes under 0.4 s. Of 287 counts, 217 then miss 1.15 for the ring of four, where 236 did, and 266 for the ring of five, where all did.
+
+Without `--workers`, the planner's model of time decides. It also counts that each point looks at all its tiles' rows, and on 31 and 32 machines it keeps the old fold.

@@ -54,6 +54,7 @@ final class Trial {
         SHARED_LANE,
         SPREAD_ATOM,
         COUNTED_ROWS,
+        PACKED_CELLS,
         PIECEWISE,
         SIFTED_SLICES
     }
@@ -237,6 +238,11 @@ final class Trial {
         note(
                 Feature.FOLDING,
                 plan.grid().cells().stream().anyMatch(cell -> cell.regions().size() > 1));
+        note(
+                Feature.PACKED_CELLS,
+                plan.grid().cells().stream()
+                        .anyMatch(cell -> cell.regions().size()
+                                > 2 * problem.query().variables().size()));
         note(Feature.PIECEWISE, plan.piecewise());
         note(Feature.SIFTED_SLICES, plan.order().partitioner().outOfCore());
         note(

@@ -59,7 +59,7 @@ final class FoldedCell {
                 .orElseThrow();
     }
 
-    private FoldedCell and(FoldedCell other) {
+    FoldedCell and(FoldedCell other) {
         var both = new FoldedCell();
         both.points.addAll(points);
         both.points.addAll(other.points);

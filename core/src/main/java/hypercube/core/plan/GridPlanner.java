@@ -76,7 +76,7 @@ public final class GridPlanner {
 
     public GridPlan plan() {
         List<ShareAssignment> contenders = gridSizes()
-                .mapToObj(this::contenders)
+                .mapToObj(this::contendersOnAllWorkers)
                 .min(Comparator.comparingDouble(some -> cost(some.get(0))))
                 .orElseThrow();
         GridPartitioning best = null;
@@ -132,6 +132,16 @@ public final class GridPlanner {
                     .forEach(scheme -> all.add(ShareSearch.best(statistics, scheme, cells)));
         }
         all.sort(Comparator.comparingDouble(this::cost));
+        return all;
+    }
+
+    /** The same, with a finer fold if the best one leaves workers idle. A short round would not repay the search. */
+    private List<ShareAssignment> contendersOnAllWorkers(int cells) {
+        List<ShareAssignment> all = contenders(cells);
+        if (cells == capacity.nominalWorkers() && (isLong || capacity.workers().isPresent())) {
+            FinerFold.ofFirstFold(all, cells).ifPresent(all::add);
+            all.sort(Comparator.comparingDouble(this::cost));
+        }
         return all;
     }
 

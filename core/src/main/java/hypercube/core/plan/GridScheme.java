@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 /** A grid before its shares are chosen: its dimensions, and which atoms travel together. A fold's dimension is first. */
 final class GridScheme {
     private static final int MAX_FOLD_POINTS = 70_000;
+    private static final IntUnaryOperator GROUP_OF_TILE = tile -> tile / MAX_FOLD_POINTS;
     /** If packing its light cells leaves a fold more of its cells than this, only a tight scheme packs them. */
     private static final double WORTH_PACKING = 0.95;
 
@@ -80,6 +81,14 @@ final class GridScheme {
         var tight = new GridScheme(query, dimensions, core, true);
         tight.atomGroups.addAll(atomGroups);
         return Optional.of(tight);
+    }
+
+    /** The same scheme, in which a fold of this share has the given cells. */
+    GridScheme packedAs(int share, List<FoldedCell> cells) {
+        var packed = new GridScheme(query, dimensions, core, isTight);
+        packed.atomGroups.addAll(atomGroups);
+        packed.foldings.put(share, foldingOf(cells));
+        return packed;
     }
 
     List<GridDimension> dimensions() {
@@ -159,7 +168,7 @@ final class GridScheme {
     }
 
     /** Lists the points of the folded dimension, and groups those at which the core needs the same tiles. */
-    private Folding fold(int share) {
+    Map<TileSet, FoldedCell> cellsByCoreTiles(int share) {
         int[] groupOf = new int[query.size()];
         int[][] coordinates = new int[query.size()][];
         for (int atomGroup = 0; atomGroup < atomGroups.size(); atomGroup++) {
@@ -184,20 +193,31 @@ final class GridScheme {
             alike.computeIfAbsent(TileSet.of(coreTiles), key -> new FoldedCell())
                     .add(count++, TileSet.of(tiles));
         } while (points.advance());
+        return alike;
+    }
 
-        IntUnaryOperator owner = tile -> tile / MAX_FOLD_POINTS;
+    private Folding fold(int share) {
+        List<FoldedCell> alike = List.copyOf(cellsByCoreTiles(share).values());
+        List<FoldedCell> packed = FoldedCell.pack(alike, mostTiles(alike), GROUP_OF_TILE);
+        return foldingOf(isTight || packed.size() <= WORTH_PACKING * alike.size() ? packed : alike);
+    }
+
+    private int[] mostTiles(List<FoldedCell> cells) {
         int[] mostTiles = new int[atomGroups.size()];
-        for (FoldedCell foldedCell : alike.values()) {
-            int[] counts = foldedCell.tileCounts(atomGroups.size(), owner);
+        for (FoldedCell foldedCell : cells) {
+            int[] counts = foldedCell.tileCounts(atomGroups.size(), GROUP_OF_TILE);
             Arrays.setAll(mostTiles, atomGroup -> Math.max(mostTiles[atomGroup], counts[atomGroup]));
         }
-        List<FoldedCell> packed = FoldedCell.pack(alike.values(), mostTiles, owner);
-        List<FoldedCell> cells =
-                isTight || packed.size() <= WORTH_PACKING * alike.size() ? packed : List.copyOf(alike.values());
+        return mostTiles;
+    }
+
+    private Folding foldingOf(List<FoldedCell> cells) {
+        int[] cellOf =
+                new int[cells.stream().mapToInt(cell -> cell.points().size()).sum()];
         var folding = new Folding(
-                cells.size(), new int[count], FoldedCell.mostPoints(cells), mostTiles, new double[atomGroups.size()]);
+                cells.size(), cellOf, FoldedCell.mostPoints(cells), mostTiles(cells), new double[atomGroups.size()]);
         for (int cell = 0; cell < cells.size(); cell++) {
-            int[] counts = cells.get(cell).tileCounts(atomGroups.size(), owner);
+            int[] counts = cells.get(cell).tileCounts(atomGroups.size(), GROUP_OF_TILE);
             Arrays.setAll(
                     folding.meanTiles,
                     atomGroup -> folding.meanTiles[atomGroup] + (double) counts[atomGroup] / cells.size());

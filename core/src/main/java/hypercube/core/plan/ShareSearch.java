@@ -15,7 +15,7 @@ import java.util.concurrent.CancellationException;
 final class ShareSearch {
     private static final int MAX_STEPS = 8_000_000;
     /** Of two grids with the same load, the smaller ships less. */
-    private static final double TIE = 1 + 1e-9;
+    static final double TIE = 1 + 1e-9;
 
     private final RelationStatistics statistics;
     private final GridScheme scheme;
@@ -31,15 +31,16 @@ final class ShareSearch {
     private double bestLoad;
     private long steps;
 
-    /**
-     * Planning is a long series of these searches, so this is where it notices that its thread has been interrupted.
-     *
-     * @param caps the largest share that each dimension may have
-     */
-    static ShareAssignment best(RelationStatistics statistics, GridScheme scheme, int cells, int[] caps) {
+    /** Planning is a long series of searches, so each begins with this. */
+    static void stopIfInterrupted() {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("Planning was interrupted");
         }
+    }
+
+    /** @param caps the largest share that each dimension may have */
+    static ShareAssignment best(RelationStatistics statistics, GridScheme scheme, int cells, int[] caps) {
+        stopIfInterrupted();
         var search = new ShareSearch(statistics, scheme, cells, caps);
         double[] rows = new double[search.atomGroups];
         Arrays.setAll(

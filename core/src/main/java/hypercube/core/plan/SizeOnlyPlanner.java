@@ -51,11 +51,13 @@ public final class SizeOnlyPlanner {
         this.workers = workers;
         var schemes = new GridSchemeEnumerator(statistics, List.of());
         this.textbook = ShareSearch.best(statistics, schemes.separate(), workers);
-        var others = Stream.concat(schemes.folded().stream(), schemes.merged(textbook).stream())
-                .map(scheme -> ShareSearch.best(statistics, scheme, workers));
-        this.best = Stream.concat(Stream.of(textbook), others)
-                .min(Comparator.comparingDouble(ShareAssignment::load))
-                .orElseThrow();
+        List<ShareAssignment> all = new ArrayList<>(List.of(textbook));
+        Stream.concat(schemes.folded().stream(), schemes.merged(textbook).stream())
+                .forEach(scheme -> all.add(ShareSearch.best(statistics, scheme, workers)));
+        all.sort(Comparator.comparingDouble(ShareAssignment::load));
+        this.best = FinerFold.ofFirstFold(all, workers)
+                .filter(packed -> packed.load() < all.get(0).load())
+                .orElse(all.get(0));
         this.fractional = FractionalShares.of(statistics, workers);
     }
 

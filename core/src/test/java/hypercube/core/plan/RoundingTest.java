@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundingTest {
     @ParameterizedTest
-    @CsvSource({"250, 9, 249", "247, 9, 243", "243, 9, 243", "242, 8, 176", "2000, 18, 1956", "1950, 18, 1944"})
+    @CsvSource({"250, 9, 249", "247, 9, 243", "243, 9, 243", "2000, 18, 1956", "1950, 18, 1944"})
     void aFewMissingWorkersDoNotCostTheTriangleAWholeShare(int workers, int share, long cells) {
         var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), workers)
                 .fields();
@@ -27,12 +27,31 @@ class RoundingTest {
         assertTrue(3 / Math.pow(copies(workers), 3) <= 1.15 / workers);
     }
 
+    /** The last two figures are the busiest worker's rows and all rows, over those of the fold that fits unpacked. */
+    @ParameterizedTest
+    @CsvSource({
+        "20, 3, 0.57, 1.25",
+        "32, 4, 0.88, 1.18",
+        "41, 4, 0.75, 1.17",
+        "242, 8, 0.89, 1.1",
+        "700, 12, 0.95, 1.09"
+    })
+    void aFinerFoldUsesTheIdleWorkers(int workers, int unpackedShare, double busiest, double all) {
+        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), workers)
+                .fields();
+        long cells = (long) plan.get("cells");
+        assertTrue(cells <= workers && cells >= 0.9 * workers, plan::toString);
+        double unpackedBusiest = 3 * 6e9 / unpackedShare / unpackedShare;
+        assertTrue((long) plan.get("estimated_worker_rows_max") <= busiest * unpackedBusiest, plan::toString);
+        assertTrue(copies(workers) <= all * unpackedShare * (1 + 1e-9), plan::toString);
+    }
+
     @Test
-    @KnownIssue(name = "rounding-leaves-workers-idle", failsWith = "of 41 workers have a cell")
-    void theTriangleLeavesAtMostTwoOf41WorkersIdle() {
-        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), 41);
+    @KnownIssue(name = "rounding-leaves-workers-idle", failsWith = "of 100 workers have a cell")
+    void theTriangleLeavesAtMost13Of100WorkersIdle() {
+        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), 100);
         long cells = (long) plan.fields().get("cells");
-        assertTrue(cells >= 39, cells + " of 41 workers have a cell");
+        assertTrue(cells >= 87, cells + " of 100 workers have a cell");
     }
 
     /** A cell has at most three of the grid's points, so no fold can do with fewer workers. */
@@ -41,7 +60,7 @@ class RoundingTest {
         for (int share = 5; share <= 18; share++) {
             int fewest = (share * share * share + 2) / 3;
             assertEquals(share, copies(fewest));
-            assertEquals(share - 1, copies(fewest - 1));
+            assertTrue(copies(fewest - 1) <= (share - 1) * 4.0 / 3);
         }
     }
 
