@@ -160,6 +160,7 @@ class LargeRun:
         out = f"{cluster_files.ROOT}/bench/night-{time.strftime('%Y%m%d-%H%M%S')}"
         with tempfile.TemporaryDirectory() as queries:
             WORKLOADS[self.facts["workload"]].write(Path(queries), self.facts["queries"], self.facts["query_seed"])
+            self.record.add(distinct_queries=len({file.read_text() for file in Path(queries).rglob("*.sql")}))
             self.record.add(started_epoch_seconds=time.time())
             version = self.data.append_last_day()
             self.record.add(append_seconds=self.clock(), out=out, version=version)

@@ -5,9 +5,14 @@ at its end. A monitor that is started again goes on with the same file.
 """
 
 import argparse
+import contextlib
+import fcntl
+import ipaddress
 import itertools
 import os
 import shutil
+import socket
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +22,7 @@ from cluster_file import ClusterFile
 from cpu_timeline import cpu_seconds
 
 FILE = "usage.csv"
+ADDRESS, NETMASK = 0x8915, 0x891B  # Linux's SIOCGIFADDR and SIOCGIFNETMASK.
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 ROLES = ("executor", "gateway", "namenode", "datanode")
 COUNTERS = ("busy_s", "stolen_s", *(f"{role}_s" for role in ROLES), "sent_kb", "received_kb", "read_kb", "written_kb")
@@ -29,7 +35,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, required=True, help="a folder for this machine alone")
     parser.add_argument("--interval", type=float, default=2, metavar="SECONDS", help="between lines (default: 2)")
     parser.add_argument("--log-bytes", type=int, default=128_000, help="to keep of all logs together (default: 128000)")
-    parser.add_argument("--interface", help="count only this network interface (default: all but loopback)")
+    parser.add_argument("--address", help="whose network interface is counted (default: the machine's name)")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -52,8 +58,9 @@ def run(options: argparse.Namespace) -> None:
 
 
 def readings(processes: "Processes", options: argparse.Namespace) -> Iterator[tuple[float, dict[str, float]]]:
+    interface = interface_of(socket.gethostbyname(options.address or options.name))
     while True:
-        yield time.time(), machine_cpu() | processes.cpu() | network(options.interface) | disks()
+        yield time.time(), machine_cpu() | processes.cpu() | network(interface) | disks()
         time.sleep(options.interval)
 
 
@@ -62,10 +69,22 @@ def machine_cpu() -> dict[str, float]:
     return {"busy_s": (user + nice + system + irq + soft_irq) / TICKS_PER_SECOND, "stolen_s": stolen / TICKS_PER_SECOND}
 
 
-def network(only: str | None) -> dict[str, float]:
-    lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    counted = [fields for fields in lines if (fields[0] == only if only else fields[0] != "lo")]
-    return {"received_kb": sum(int(f[1]) for f in counted) // 1000, "sent_kb": sum(int(f[9]) for f in counted) // 1000}
+def interface_of(address: str) -> str:
+    """Only this one is counted, since a tunnel, a bond or a bridge shows the same bytes on several."""
+    with socket.socket() as asker:
+        for _, name in socket.if_nameindex():
+            request = name.encode().ljust(40, b"\0")
+            with contextlib.suppress(OSError):  # It has no address.
+                own, mask = (socket.inet_ntoa(fcntl.ioctl(asker, what, request)[20:24]) for what in (ADDRESS, NETMASK))
+                if ipaddress.ip_address(address) in ipaddress.ip_network(f"{own}/{mask}", strict=False):
+                    return name
+    sys.exit(f"No network interface of this machine has the address {address}. Give the right one with --address.")
+
+
+def network(interface: str) -> dict[str, float]:
+    counters = Path("/sys/class/net", interface, "statistics")
+    received, sent = (int((counters / name).read_text()) // 1000 for name in ("rx_bytes", "tx_bytes"))
+    return {"received_kb": received, "sent_kb": sent}
 
 
 def disks() -> dict[str, float]:

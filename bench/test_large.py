@@ -75,6 +75,12 @@ def test_await_is_not_told_of_a_failure_that_the_run_is_about_to_try_again(tmp_p
     assert LargeRecord.at(tmp_path).facts["earlier_failures"] == ["generate: Too late."]
 
 
+def test_the_monitor_counts_only_the_interface_that_has_the_machines_address():
+    assert monitor.interface_of("127.0.0.7") == "lo"
+    with pytest.raises(SystemExit, match="--address"):
+        monitor.interface_of("240.0.0.1")
+
+
 def test_usage_covers_only_the_night_and_shows_when_a_worker_fell_silent(tmp_path):
     columns = ("time", "seconds", "cores", *monitor.COUNTERS, *monitor.LEVELS)
     for machine, last in {"steady": 200, "lost": 100}.items():

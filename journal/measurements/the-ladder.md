@@ -143,7 +143,7 @@ The tables are generated with day 90 apart, in 18 bytes a transfer, since the ea
 Of the bytes, the layout took about 500 GB and the two unfiltered triangles 1,065. Another 71 queries took 2,300 GB, and the median query 78 MB. The gateway itself sent up to 138 MB a second by its monitor, for a reason that we do not know.
 49 queries had the cap of 10^15 for their bound.
 
-**The plain triangle, alone,** took 72 s on 119 cells of 127 machines. It shuffled exactly its estimate of 42 billion rows, where the textbook cube ships 180, and its busiest cell had 1.05 times the mean cell's rows.
+**The plain triangle, alone,** took 72 s on 119 cells of 127 machines. It shuffled exactly its estimate of 42 billion rows, where the textbook cube ships 90 on as many machines (we first wrote 180, which is for 1,016 separate cores), and its busiest cell had 1.05 times the mean cell's rows.
 The workers were nearly idle for its last 20 s. Its count was not checked.
 
 With twice the machines, the first 120 s and the last 35 would shrink little. So we expect about 400 s on 250 machines, and not 300.
