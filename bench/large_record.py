@@ -19,11 +19,6 @@ UNFINISHED = "It has not ended."
 USUAL_TERMS: dict[str, Any] = {"workload": "varied", "transfers": 6_000_000, "queries": 2000, "seed": 1}
 NIGHT_FIELDS = (
     "busy_fraction",
-    "first_result_seconds",
-    "layout_seconds",
-    "layout_rows",
-    "spark_tasks",
-    "gateway_cpu_seconds",
     "completion_seconds_median",
     "completion_seconds_p95",
     "estimated_rows",
