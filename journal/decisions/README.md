@@ -65,6 +65,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Which results a resumed night keeps](result-provenance.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
+- [Long reductions, and the end of a night](long-reductions.md)
 - [One ledger for the rows that a query moves](row-ledger.md)
 - [The rows that have a figure of their own](rows-outside-the-estimate.md)
 - [A budget for each key's searches](search-budget.md)
