@@ -185,3 +185,9 @@ The passes have also been rewritten since, and have run only among a few local e
 
 **It carries them.** To save time, the nodes were not restarted after the load, so the JVMs were not new. None of the 50 queries was an unfiltered triangle.
 The run says little about 1,000 machines: at this size a large message still goes straight to its receiver, and above 512 it is relayed.
+
+## 8 machines with security, before the 32
+
+**Questions.** No real machine has run with security, or the securities night. Does a worker of 8 cores and 32 GB hold 24 million trades through a night with a power cut, within its memory and scratch space?
+And does [giving every reduction a part of the cores](../decisions/long-reductions.md) shorten the varied night's end and its waits for memory? Both need workers with their real share of the rows, and the second needs round trips and uneven hosts.
+One computer has the memory for three or four such workers, which share their cores. Eight are the fewest of which a loss is a small part.
