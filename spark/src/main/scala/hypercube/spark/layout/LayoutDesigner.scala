@@ -20,6 +20,9 @@ private[spark] object LayoutDesigner {
   /** A copy costs about as much as a dozen reductions, so beyond the first a key must be in this part of the joins. */
   private val WorthACopy = 0.005
 
+  /** A composite key gets a copy of its own if it has more than so many uses for each use of a part of it. */
+  private val UsesBesideAPart = 4
+
   /** A shard's bitmap then fits a core's cache. */
   private val LargestShardRows = 1500000L
 
@@ -36,7 +39,9 @@ private[spark] object LayoutDesigner {
   private val ReadersWorthACopy = 4
 
   def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
-    val joined = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
+    val written = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
+    val servingPart = partsThatServe(written)
+    val joined = withManyValues(session, queries.flatMap(keysOf(_, servingPart)).filterNot(_.table.isComputed))
     val keyed = joined ++ groupKeys(session, queries, joined)
     val wanted = keyed ++ anyKeys(session, queries, keyed.map(_.table).toSet)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
@@ -135,16 +140,39 @@ private[spark] object LayoutDesigner {
   }
 
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
-    val keys = uses.map(_.key)
-    // Where one of its columns is a key already, a composite key needs no copy of its own.
-    val ranked = mostFrequent(keys).filterNot { case (key, _) =>
-      key.columns.size > 1 && key.columns.exists(column => keys.contains(TableKey(Seq(column))))
-    }
+    val ranked = mostFrequent(uses.map(_.key))
     (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * queries)).map(_._1).take(LayoutSpec.MOST_COPIES)
   }
 
-  /** Each table with each key that the query joins it on, once. The variables that the same hops share are one key. */
-  private def keysOf(query: ScanGraph): Seq[KeyUse] = {
+  /**
+   * For each of these keys, the one whose copy is to serve it. A composite key needs no copy of its own where a part of it
+   * is often a key by itself, since the shards test the other columns. Its uses then count for that part.
+   */
+  private def partsThatServe(uses: Seq[KeyUse]): (TableSnapshot, TableKey) => TableKey = {
+    val ranked = uses.groupMap(_.table)(_.key).transform((_, keys) => mostFrequent(keys))
+    def serving(table: TableSnapshot, key: TableKey): TableKey = {
+      val counts = ranked.getOrElse(table, Nil)
+      val own = counts.toMap.getOrElse(key, 0)
+      counts
+        .collectFirst {
+          case (part, count)
+              if part != key && key.columns.filter(part.columns.contains) == part.columns &&
+                UsesBesideAPart * count >= own =>
+            serving(table, part)
+        }
+        .getOrElse(key)
+    }
+    serving
+  }
+
+  private def keysOf(query: ScanGraph): Seq[KeyUse] = keysOf(query, (_, key) => key)
+
+  /**
+   * Each table with each key that the query joins it on, once. The variables that the same hops share are one key.
+   *
+   * @param servingPart narrows the key of the largest table that meets there. The others follow, or they could not meet it
+   */
+  private def keysOf(query: ScanGraph, servingPart: (TableSnapshot, TableKey) => TableKey): Seq[KeyUse] = {
     def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
     meetingsOf(query).flatMap { hops =>
       val holders = for (hop <- hops; own <- hop.tableHops; variable <- own.variables.values) yield variable -> hop
@@ -152,8 +180,11 @@ private[spark] object LayoutDesigner {
       for {
         (sides, variables) <- shared.toSeq
         // A table's own order of columns is the same in every query, whichever order the conditions have.
-        first = sides.flatMap(_.tableHops).maxBy(tableOf(_).rows).variables.map(_.swap)
-        ordered = variables.sortBy(first.get(_).map(_._1))
+        largest = sides.flatMap(_.tableHops).maxBy(tableOf(_).rows)
+        first = largest.variables.map(_.swap)
+        whole = variables.sortBy(first.get(_).map(_._1))
+        part = servingPart(tableOf(largest), TableKey(whole.flatMap(first.get)))
+        ordered = whole.filter(first.get(_).forall(part.columns.contains))
         side <- sides
         hop <- side.tableHops
         columns = ordered.flatMap(hop.variables.map(_.swap).get) if columns.size == ordered.size
@@ -171,7 +202,7 @@ private[spark] object LayoutDesigner {
    */
   private def groupKeys(session: SparkSession, queries: Seq[ScanGraph], joined: Seq[KeyUse]): Seq[KeyUse] = {
     val offered = joined.distinct.groupMap(_.table)(_.key)
-    val uses = queries.flatMap(
+    val written = queries.flatMap(
       _.atoms
         .flatMap { atom =>
           val unserved = atom.groupings
@@ -180,6 +211,8 @@ private[spark] object LayoutDesigner {
           unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsComputed = false))
         }
         .distinct)
+    val servingPart = partsThatServe(written)
+    val uses = written.map(use => use.copy(key = servingPart(use.table, use.key)))
     val frequent = mostFrequent(uses).collect {
       case (use, count) if count >= GroupingsWorthACopy => use.table -> use.key
     }
