@@ -18,6 +18,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Bounds from the layout's degrees](degree-bounds.md)
 - [Leaving joins to Spark](doing-no-harm.md)
 - [Equal queries run once](equal-queries.md)
+- [Facts: what the shards work out once for all queries](facts.md)
 - [Fewer stages and tasks](fewer-stages-and-tasks.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md). **Superseded** by [One estimate for the whole query](one-ledger.md)
 - [One round for many queries](families.md). **Superseded** by [Reduce, then join](reduce-then-join.md)

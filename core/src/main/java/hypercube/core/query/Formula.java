@@ -39,6 +39,27 @@ public sealed interface Formula extends Serializable {
         }
     }
 
+    /**
+     * A hash of some columns, which is never null. Two rows that agree in those, or are both null there, have the same.
+     * A bound between two digests stands for their equality, and comes with its reverse.
+     *
+     * @param copy the only copy of its table in which a reduction tests it
+     */
+    record Digest(List<Integer> wordColumns, List<Integer> stringColumns, int copy) implements Formula {
+        /** So many fit a double exactly. */
+        public static final int BITS = 52;
+
+        @Override
+        public Stream<Read> reads() {
+            return Stream.concat(wordColumns.stream(), stringColumns.stream()).map(column -> new Read(column, false));
+        }
+
+        @Override
+        public Extent extent(Function<Read, Extent> columns) {
+            return new Extent(0, 1L << BITS);
+        }
+    }
+
     record Multiple(double coefficient, Formula term) implements Serializable {}
 
     /** It is null if any of its terms is. */

@@ -14,6 +14,7 @@ final class CandidateRows {
     private static final int KEYS_PER_BRACKET = 8;
 
     final KeyedShard shard;
+    final ShardFacts facts;
     int count;
     int[] rows = new int[2 * BATCH_ROWS];
 
@@ -47,8 +48,9 @@ final class CandidateRows {
      * @param live the rows to take, or null for all
      * @param filter what they have yet to pass, or null. Rows that have masks have passed it
      */
-    CandidateRows(KeyedShard shard, LiveRows live, RelationFilter filter, boolean hasMasks) {
+    CandidateRows(KeyedShard shard, ShardFacts facts, LiveRows live, RelationFilter filter, boolean hasMasks) {
         this.shard = shard;
+        this.facts = facts;
         this.groups = shard.groups();
         this.ordinaryRows = groups.start(groups.ordinary());
         this.live = live;

@@ -29,6 +29,9 @@ final class ComponentPlanner {
     /** For the revisions under way when the others have been used up, and for bringing the survivors to their copies. */
     private static final int SPARE_PASSES = 11;
 
+    /** Visiting so few rows costs no more than the passes themselves. */
+    private static final double FREE_ROWS = 200_000;
+
     private static final int MOST_SEEDINGS = 3;
     private static final double WORTH_SEEDING_AGAIN = 0.7;
 
@@ -44,6 +47,7 @@ final class ComponentPlanner {
     private final List<Junction> seeded = new ArrayList<>();
 
     private int passes;
+    private double visitedRows;
     private boolean isRevising = true;
     private long rowsWhenSeeded = Long.MAX_VALUE;
 
@@ -144,6 +148,25 @@ final class ComponentPlanner {
         if (due.isEmpty() && seeding == null) {
             due = selector.outward(isEnough);
         }
+        visitedRows += due.stream().mapToDouble(Revision::visitedRows).sum();
+        if (visitedRows > budgetRows()) {
+            due = List.of();
+            seeding = null;
+        }
+    }
+
+    /** A component that is never read is only worth what its lookups can save, if they say how much that is. */
+    private double budgetRows() {
+        double rows = plan.lookups().stream()
+                .filter(lookup -> Double.isFinite(lookup.worth()))
+                .filter(lookup -> lookup.sources().stream()
+                        .anyMatch(own -> component.atoms().contains(own.atom())))
+                .mapToDouble(lookup -> lookup.worth()
+                        * (1 + counts.filteredRows(lookup.target().atom())))
+                .sum();
+        boolean isRead = component.atoms().stream()
+                .anyMatch(atom -> plan.atoms().get(atom).readCopy() != ReductionPlan.Relation.NEVER_READ);
+        return isRead || rows == 0 ? Double.POSITIVE_INFINITY : Math.max(rows, FREE_ROWS);
     }
 
     private Optional<Junction> linkToSeed() {

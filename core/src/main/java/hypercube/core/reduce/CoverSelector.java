@@ -37,7 +37,7 @@ public final class CoverSelector {
         this.selectivity = selectivity;
         this.isEager = isEager;
         batch.stream()
-                .filter(this::isCostly)
+                .filter(query -> !query.hasBudget() && isCostly(query))
                 .map(CoveringQuery::coreOf)
                 .filter(core -> !core.links().isEmpty())
                 .collect(Collectors.groupingBy(CoveringQuery::formOf, LinkedHashMap::new, Collectors.toList()))
@@ -62,7 +62,7 @@ public final class CoverSelector {
         List<CoveringQuery> implied = covers.values().stream()
                 .filter(cover -> cover.isImpliedBy(core))
                 .toList();
-        if (implied.isEmpty() || !isEager && start(query) < CHEAP_FRACTION) {
+        if (implied.isEmpty() || query.hasBudget() || !isEager && start(query) < CHEAP_FRACTION) {
             return Optional.empty();
         }
         CoveringQuery own = covers.get(CoveringQuery.formOf(core));

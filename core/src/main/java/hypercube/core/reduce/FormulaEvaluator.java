@@ -10,6 +10,7 @@ final class FormulaEvaluator {
     /** By depth in the formula. */
     private final List<double[]> operands = new ArrayList<>();
 
+    private final KeyDigests digests = new KeyDigests();
     private long[] words = new long[0];
 
     /** Returns whether any of the values may be null. */
@@ -21,6 +22,13 @@ final class FormulaEvaluator {
         if (formula instanceof Formula.Read read) {
             words = words.length < rows.count ? new long[rows.rows.length] : words;
             return rows.shard.column(read.column()).values(rows.rows, rows.count, read.floating(), words, values);
+        }
+        if (formula instanceof Formula.Digest digest) {
+            long[] all = digests.of(digest, rows);
+            for (int i = 0; i < rows.count; i++) {
+                values[i] = all[i] >>> Long.SIZE - Formula.Digest.BITS;
+            }
+            return false;
         }
         return formula instanceof Formula.Sum sum
                 ? add(sum, rows, values, depth)

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,7 +27,7 @@ import java.util.stream.Stream;
 final class PassPlanner {
     private final ReductionPlan plan;
     private final LiveCounts counts;
-    private final List<ComponentPlanner> unsettled;
+    private final List<ComponentPlanner> unsettled = new ArrayList<>();
 
     /** By atom. Null until it has settled. */
     private final Survivors[] survivors;
@@ -43,10 +42,6 @@ final class PassPlanner {
         this.plan = plan;
         this.counts = new LiveCounts(plan);
         this.survivors = new Survivors[plan.atoms().size()];
-        var costs = new RevisionCostModel(plan, counts);
-        this.unsettled = Component.of(plan).stream()
-                .map(component -> new ComponentPlanner(plan, component, counts, costs))
-                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** Every pass after the sample is one of some component's own. */
@@ -75,6 +70,12 @@ final class PassPlanner {
     /** Empty when the reduction is done. */
     List<ShardOperation> next(PassCounts latest) {
         counts.learn(lastPass, latest);
+        if (passes == 1) {
+            var costs = new RevisionCostModel(plan, counts);
+            Component.of(plan).stream()
+                    .map(new CoarseLinks(plan, counts)::prune)
+                    .forEach(component -> unsettled.add(new ComponentPlanner(plan, component, counts, costs)));
+        }
         unsettled.forEach(planner -> planner.learn(revise -> latest.matchingPairs(lastPass.indexOf(revise))));
         List<ShardOperation> pass = new ArrayList<>();
         Set<ShardOperation> work = new LinkedHashSet<>();

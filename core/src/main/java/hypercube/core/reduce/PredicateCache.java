@@ -5,8 +5,6 @@ import hypercube.core.layout.PackedColumn;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.RowSets;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +13,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Evaluates the host's predicates, and remembers what is worth remembering about the latest of them.
+ * Evaluates the host's predicates, and keeps their verdicts among the {@link ShardFacts}.
  *
  * <p>A predicate is evaluated only for the rows that a query reaches. Once those are as many as its columns have entries
  * in a shard, it is evaluated for each entry instead. Once they have cost as much as the whole shard would, that is
@@ -26,11 +25,12 @@ import java.util.function.Supplier;
  * is then done without.
  */
 final class PredicateCache {
-    static final int CAPACITY = 32;
+    /** Of predicates whose compiled code is kept. */
+    private static final int CAPACITY = 128;
+
     private static final int BATCH_ROWS = 4096;
 
-    /** Rows that are picked here and there cost so many times as much as rows that are read in order. */
-    private static final int WORTH_EVALUATING_ALL = 4;
+    final ShardFacts facts;
 
     private final Map<Long, CachedPredicate> recent = new LinkedHashMap<>(CAPACITY, 0.75f, true) {
         @Override
@@ -39,20 +39,30 @@ final class PredicateCache {
         }
     };
 
+    PredicateCache(ShardFacts facts) {
+        this.facts = facts;
+    }
+
     synchronized CachedPredicate get(RowPredicate predicate) {
         return recent.computeIfAbsent(predicate.id(), id -> new CachedPredicate(predicate));
     }
 
-    /** Drops what it knows of the shard, so that the shard can be freed. */
-    synchronized void forget(KeyedShard shard) {
-        recent.values().forEach(predicate -> predicate.memos.remove(shard));
+    /** What is known of one predicate in one shard. It outlives the predicate's code. */
+    private static final class Verdicts {
+        final LongConsumer charge;
+        final AtomicLong reachedRows = new AtomicLong();
+        volatile EntryVerdicts byEntry;
+        volatile long[] passing;
+
+        Verdicts(LongConsumer charge) {
+            this.charge = charge;
+        }
     }
 
-    static final class CachedPredicate {
+    final class CachedPredicate {
         private final RowPredicate predicate;
         private final int[] columns;
         private final Queue<Function<ColumnarRows, IntPredicate>> idle = new ConcurrentLinkedQueue<>();
-        private final Map<KeyedShard, ShardMemo> memos = Collections.synchronizedMap(new IdentityHashMap<>());
 
         private CachedPredicate(RowPredicate predicate) {
             this.predicate = predicate;
@@ -70,7 +80,7 @@ final class PredicateCache {
         }
 
         private ShardMemo memoFor(KeyedShard shard, int reachedRows) {
-            ShardMemo memo = memos.computeIfAbsent(shard, ShardMemo::new);
+            ShardMemo memo = new ShardMemo(shard, facts.of(shard, predicate.id(), Verdicts::new));
             memo.reach(reachedRows);
             return memo;
         }
@@ -85,35 +95,39 @@ final class PredicateCache {
 
         private final class ShardMemo {
             private final KeyedShard shard;
-            private final List<PackedColumn> read;
-            private final long combinations;
-            private final AtomicLong reachedRows = new AtomicLong();
-            private volatile EntryVerdicts verdicts;
-            private volatile long[] passing;
+            private final Verdicts fact;
 
-            ShardMemo(KeyedShard shard) {
+            ShardMemo(KeyedShard shard, Verdicts fact) {
                 this.shard = shard;
-                this.read = Arrays.stream(columns).mapToObj(shard::column).toList();
-                this.combinations = EntryVerdicts.combinations(read);
+                this.fact = fact;
             }
 
             void reach(int rows) {
-                long before = reachedRows.getAndAdd(rows);
-                long enough = shard.size() / WORTH_EVALUATING_ALL;
-                if (combinations <= enough && before <= combinations && before + rows > combinations) {
-                    verdicts = unlessItRaises(() -> withCompiled(compiled -> new EntryVerdicts(read, compiled)));
+                long before = fact.reachedRows.getAndAdd(rows);
+                long enough = shard.size() / ShardFacts.WORTH_EVALUATING_ALL;
+                if (before > enough) {
+                    return;
                 }
-                if (before <= enough && before + rows > enough) {
-                    passing = unlessItRaises(() -> {
+                List<PackedColumn> read =
+                        Arrays.stream(columns).mapToObj(shard::column).toList();
+                long combinations = EntryVerdicts.combinations(read);
+                if (combinations <= enough && before <= combinations && before + rows > combinations) {
+                    fact.byEntry = unlessItRaises(() -> withCompiled(compiled -> new EntryVerdicts(read, compiled)));
+                    fact.charge.accept(combinations / Byte.SIZE);
+                }
+                if (before + rows > enough && facts.admits(shard.size() / Byte.SIZE)) {
+                    fact.passing = unlessItRaises(() -> {
                         long[] all = RowSets.all(shard.size());
                         keep(all, () -> {});
                         return all;
                     });
+                    fact.charge.accept(shard.size() / Byte.SIZE);
                 }
             }
 
             void keep(long[] bits, Runnable stopIfCancelled) {
-                long[] known = passing;
+                long[] known = fact.passing;
+                EntryVerdicts verdicts = fact.byEntry;
                 if (known != null) {
                     Arrays.setAll(bits, at -> bits[at] & known[at]);
                     return;
@@ -130,14 +144,15 @@ final class PredicateCache {
                         count = RowSets.append(bits, to, Math.min(shard.size(), to + BATCH_ROWS), rows, count);
                     }
                     Arrays.fill(bits, from / Long.SIZE, Math.min(bits.length, to / Long.SIZE), 0);
-                    for (int i = 0, kept = keep(rows, count); i < kept; i++) {
+                    for (int i = 0, left = keep(rows, count); i < left; i++) {
                         RowSets.add(bits, rows[i]);
                     }
                 }
             }
 
             int keep(int[] rows, int count) {
-                long[] known = passing;
+                long[] known = fact.passing;
+                EntryVerdicts verdicts = fact.byEntry;
                 if (known == null) {
                     return verdicts != null ? verdicts.keep(rows, count) : evaluate(rows, count);
                 }

@@ -81,8 +81,15 @@ public record ReductionPlan(
     /**
      * A link that thins in one direction only: the target keeps the rows that have a partner among the survivors of one of
      * the sources. It keeps the partners of all those survivors, needed or not, unless its other conditions drop them.
+     *
+     * @param worth how many rows the semi-joins that thin the sources may visit for each of the target's. It is finite if
+     *     the target's rows are cheaply dealt with in any case
      */
-    public record Lookup(List<AtomCopy> sources, AtomCopy target) implements Serializable {}
+    public record Lookup(List<AtomCopy> sources, AtomCopy target, double worth) implements Serializable {
+        public Lookup(List<AtomCopy> sources, AtomCopy target) {
+            this(sources, target, Double.POSITIVE_INFINITY);
+        }
+    }
 
     /** @param atoms for each of this plan's atoms, the one in that reduction that stands for it, or -1 */
     public record Cover(long reduction, int[] atoms) implements Serializable {}
@@ -113,6 +120,11 @@ public record ReductionPlan(
 
     public ReductionPlan withQuorums(List<Quorum> others) {
         return new ReductionPlan(atoms, links, lookups, bounds, List.copyOf(others), cover, limits);
+    }
+
+    /** Whether some of its semi-joins are only worth a limited effort. */
+    boolean hasBudget() {
+        return lookups.stream().anyMatch(lookup -> Double.isFinite(lookup.worth()));
     }
 
     /** The atoms of the components that no lookup leads to. */

@@ -7,10 +7,14 @@ import java.util.List;
 
 /** An atom's own filters, ready to be applied to rows of a shard. */
 final class RelationFilter {
+    /** Of the atom's table. */
+    final ShardFacts facts;
+
     private final List<RangeFilter> ranges;
     private final List<PredicateCache.CachedPredicate> predicates;
 
     RelationFilter(ReductionPlan.Relation relation, PredicateCache cache) {
+        this.facts = cache.facts;
         this.ranges = relation.ranges();
         this.predicates = relation.predicates().stream().map(cache::get).toList();
     }

@@ -33,6 +33,15 @@ final class Revision {
         return costs.cost(leader(), ends);
     }
 
+    /** About how many live rows it will visit. */
+    double visitedRows() {
+        End leader = leader();
+        return ends.stream()
+                .mapToDouble(end -> counts.rows(end.atoms)
+                        * (end == leader ? 1 : Math.min(1, costs.coverage(leader, List.of(end)))))
+                .sum();
+    }
+
     /** Whether an end has lost all its rows, which leaves nothing to thin. */
     boolean isMoot() {
         return ends.stream().anyMatch(end -> counts.areEmpty(end.atoms));

@@ -69,7 +69,7 @@ final class RevisionSelector {
                 var source = End.ofLookup(lookup.sources());
                 var target = End.ofLookup(List.of(lookup.target()));
                 var revision = revision(List.of(source, target), List.of(source));
-                if (!revision.isMoot() && isWorthThinning(target, source)) {
+                if (!revision.isMoot() && (isWorthThinning(target, source) || isWorthTestingBounds(target, source))) {
                     targets.add(lookup.target().atom());
                     due.add(revision);
                 }
@@ -208,6 +208,12 @@ final class RevisionSelector {
 
     private boolean isWorthThinning(End end, End by) {
         return counts.rows(by.atoms) <= FEW_ROWS || costs.coverage(by, List.of(end)) < USELESS_COVERAGE;
+    }
+
+    /** Bounds may thin the target although the source has all its keys, unless the source has as many rows too. */
+    private boolean isWorthTestingBounds(End target, End source) {
+        return HopGraph.haveBounds(plan, source, target)
+                && counts.rows(source.atoms) < USELESS_COVERAGE * counts.rows(target.atoms);
     }
 
     private End smallestInner(Junction junction) {

@@ -39,6 +39,13 @@ public final class SemiJoinReducer {
     private static final int MEASURING_TRIPS = 3;
 
     private static final int MEASURING_STEP = Integer.MAX_VALUE;
+
+    /** The part of the working memory that {@link ShardFacts} may take. */
+    private static final double FACTS_PART = 0.25;
+
+    /** Those of one query's temporary tables get a small share of as much. */
+    private static final int TEMPORARY_FACT_SHARES = 16;
+
     private static final int CHUNK_ROWS = 1 << 16;
     private static final int CHUNK_STRING_BYTES = 4 << 20;
 
@@ -75,7 +82,8 @@ public final class SemiJoinReducer {
             CoverStore covers,
             Optional<SemiJoinReducer> earlier) {
         this.covers = covers;
-        this.predicates = earlier.map(reducer -> reducer.predicates).orElseGet(PredicateCache::new);
+        this.predicates =
+                earlier.map(reducer -> reducer.predicates).orElseGet(() -> newPredicates(workingBytes, layout));
         this.watcher = watcher;
         this.layout = layout;
         this.exchange = exchange;
@@ -124,7 +132,7 @@ public final class SemiJoinReducer {
         layout.shards()
                 .filter(shard ->
                         others.stream().flatMap(other -> other.layout.shards()).noneMatch(theirs -> theirs == shard))
-                .forEach(predicates::forget);
+                .forEach(predicates.facts::forget);
     }
 
     /** Whether the reduction has begun here, and has not been released. */
@@ -244,6 +252,11 @@ public final class SemiJoinReducer {
         }
     }
 
+    private static PredicateCache newPredicates(long workingBytes, LocalLayout layout) {
+        return new PredicateCache(new ShardFacts(
+                (long) (FACTS_PART * workingBytes / layout.assignment().members())));
+    }
+
     /** How many of the sorted rows come before this one. */
     private static int rank(int[] rows, int row) {
         int found = Arrays.binarySearch(rows, row);
@@ -323,7 +336,7 @@ public final class SemiJoinReducer {
 
         private void open() {
             // The shared cache would keep a temporary table's shards after its query has ended.
-            var ownPredicates = new PredicateCache();
+            var ownPredicates = newPredicates(workingBytes / TEMPORARY_FACT_SHARES, layout);
             int lasting = layout.spec().tables().size();
             var filters = plan.atoms().stream()
                     .map(atom -> new RelationFilter(atom, atom.table() < lasting ? predicates : ownPredicates))

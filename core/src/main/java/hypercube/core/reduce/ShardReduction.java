@@ -164,15 +164,17 @@ final class ShardReduction implements ShardRevision.Host {
     @Override
     public CandidateRows candidates(AtomCopy rows, boolean getsMasks) {
         KeyedShard shard = shard(rows);
+        RelationFilter filter = filters.get(rows.atom());
         LiveRows known = live.get(rows);
         if (known != null) {
-            return new CandidateRows(shard, known, null, getsMasks || known.masks != null);
+            return new CandidateRows(shard, filter.facts, known, null, getsMasks || known.masks != null);
         }
         int[] covered = coveredRows.apply(rows);
         return new CandidateRows(
                 shard,
+                filter.facts,
                 covered == null ? null : liveRows(shard, covered, covered.length),
-                filters.get(rows.atom()),
+                filter,
                 getsMasks);
     }
 

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.reduce.ShardOperation.Revise;
 import hypercube.core.reduce.ShardOperation.SemiJoin;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs one revision in one shard, a batch of keys at a time. */
 final class ShardRevision {
@@ -43,7 +45,7 @@ final class ShardRevision {
     private long matchingPairs;
 
     ShardRevision(Revise revise, List<InequalityBound> bounds, Host host) {
-        this.bounds = bounds;
+        this.bounds = bounds.stream().filter(bound -> isTested(bound, revise)).toList();
         this.revise = revise;
         this.host = host;
         this.candidates = new CandidateRows[revise.ends().size()][];
@@ -110,17 +112,38 @@ final class ShardRevision {
     }
 
     private UnionSemiJoin prepare(SemiJoin semiJoin) {
-        var joins = revise.ends().get(semiJoin.target()).stream()
-                .map(target -> revise.ends().get(semiJoin.source()).stream()
+        List<AtomCopy> targets = revise.ends().get(semiJoin.target());
+        List<AtomCopy> sources = revise.ends().get(semiJoin.source());
+        var digests =
+                DigestFilter.of(bounds, targets, candidates[semiJoin.target()], sources, candidates[semiJoin.source()]);
+        var joins = targets.stream()
+                .map(target -> sources.stream()
                         .map(source -> new BandSemiJoin(
-                                bounds,
+                                digests == null || semiJoin.carriesMasks() ? bounds : worthSearching(target, source),
                                 target.atom(),
                                 source.atom(),
                                 host.orderColumn(source.atom()),
                                 semiJoin.carriesMasks()))
                         .toArray(BandSemiJoin[]::new))
                 .toArray(BandSemiJoin[][]::new);
-        return new UnionSemiJoin(candidates[semiJoin.target()], candidates[semiJoin.source()], joins);
+        return new UnionSemiJoin(candidates[semiJoin.target()], candidates[semiJoin.source()], joins, digests);
+    }
+
+    /** After a {@link DigestFilter}, a digest tells something only about the partners that meet other bounds. */
+    private List<InequalityBound> worthSearching(AtomCopy target, AtomCopy source) {
+        var atoms = List.of(target.atom(), source.atom());
+        var between = bounds.stream()
+                .filter(bound -> atoms.contains(bound.low().atom())
+                        && atoms.contains(bound.high().atom()))
+                .toList();
+        return between.stream().allMatch(DigestFilter::isOnDigests) ? List.of() : between;
+    }
+
+    private static boolean isTested(InequalityBound bound, Revise revise) {
+        return Stream.of(bound.low(), bound.high())
+                .allMatch(side -> !(side.formula() instanceof Formula.Digest digest)
+                        || revise.ends().stream()
+                                .anyMatch(end -> end.contains(new AtomCopy(side.atom(), digest.copy()))));
     }
 
     /** Rows outside it have no partner in that earlier end, so they are neither needed nor the partner of one that is. */

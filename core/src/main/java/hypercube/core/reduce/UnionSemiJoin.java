@@ -13,13 +13,17 @@ final class UnionSemiJoin {
     /** By the target's alternative, and then the source's. */
     private final BandSemiJoin[][] joins;
 
+    /** Null if the ends have no further keys. */
+    private final DigestFilter digests;
+
     /** The semi-join in the other direction, if this one is to do that one's work too. */
     private UnionSemiJoin reverse;
 
     /** How many rows the source had when that was done for this one in the present batch, or -1. */
     private int sourceRowsWhenDone = -1;
 
-    UnionSemiJoin(CandidateRows[] targets, CandidateRows[] sources, BandSemiJoin[][] joins) {
+    UnionSemiJoin(CandidateRows[] targets, CandidateRows[] sources, BandSemiJoin[][] joins, DigestFilter digests) {
+        this.digests = digests;
         this.targets = targets;
         this.sources = sources;
         this.bothSides = Stream.concat(Stream.of(targets), Stream.of(sources)).toList();
@@ -39,6 +43,9 @@ final class UnionSemiJoin {
     void apply(int keyCount) {
         boolean isDone = rows(sources) == sourceRowsWhenDone;
         sourceRowsWhenDone = -1;
+        if (digests != null && !isDone) {
+            digests.apply(keyCount);
+        }
         if (reverse != null) {
             applyBoth(keyCount);
             reverse.sourceRowsWhenDone = rows(targets);

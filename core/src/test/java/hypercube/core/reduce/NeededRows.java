@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
+import hypercube.core.query.Measure;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -152,12 +153,22 @@ final class NeededRows {
 
     /** The bound's slack is for the reducer's rounding, and is no part of the condition. */
     private boolean holds(InequalityBound bound, int lowRow, int highRow) {
+        if (bound.low().formula() instanceof Formula.Digest) {
+            return values(bound.low(), lowRow).equals(values(bound.high(), highRow));
+        }
         BigDecimal low = exact(bound.low().formula(), bound.low().atom(), lowRow);
         BigDecimal high = exact(bound.high().formula(), bound.high().atom(), highRow);
         return low != null
                 && high != null
                 && low.compareTo(high.multiply(new BigDecimal(bound.factor())).add(new BigDecimal(bound.offset())))
                         <= 0;
+    }
+
+    private List<Object> values(Measure measure, int row) {
+        return measure.formula()
+                .reads()
+                .map(read -> table(measure.atom()).value(row, read.column()))
+                .toList();
     }
 
     /** Null for a null. */

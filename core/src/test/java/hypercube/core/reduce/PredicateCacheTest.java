@@ -91,6 +91,6 @@ class PredicateCacheTest {
         };
         return new RelationFilter(
                 new ReductionPlan.Relation(0, ROWS, ranges, List.of(predicate), ReductionPlan.Relation.ANY_COPY),
-                new PredicateCache());
+                new PredicateCache(new ShardFacts(1 << 20)));
     }
 }

@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import static hypercube.core.reduce.RandomLayout.pick;
 
+import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
 import hypercube.core.reduce.ReductionPlan.Limits;
@@ -13,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Draws joins over a layout. An atom is an edge, whose first two copies each hold one variable. */
 record RandomPlans(Random random, RandomLayout layout) {
@@ -110,6 +113,29 @@ record RandomPlans(Random random, RandomLayout layout) {
                         bound.offset() + random.nextInt(-3, 4),
                         SLACK));
         return new ReductionPlan(atoms.toList(), plan.links(), plan.lookups(), bounds.toList(), null, limits(false));
+    }
+
+    /** The same plan, in which some of the ends that meet must also agree in their memos, their times or both. */
+    ReductionPlan withFurtherKeys(ReductionPlan plan) {
+        var bounds = new ArrayList<>(plan.bounds());
+        var meetings = Stream.concat(
+                plan.links().stream().map(ReductionPlan.Link::ends),
+                plan.lookups().stream().map(lookup -> List.of(lookup.sources(), List.of(lookup.target()))));
+        for (var ends : meetings.filter(any -> random.nextInt(3) == 0).limit(2).toList()) {
+            int kind = random.nextInt(8);
+            List<Integer> words = kind < 2 ? List.of(TestTable.TIME) : List.of();
+            List<Integer> strings = kind > 0 ? List.of(TestTable.MEMO) : List.of();
+            Function<AtomCopy, Measure> digest =
+                    rows -> new Measure("", rows.atom(), new Formula.Digest(words, strings, rows.copy()), false);
+            for (AtomCopy one : ends.get(0)) {
+                for (AtomCopy other : ends.get(1)) {
+                    if (one.atom() == other.atom()) continue;
+                    bounds.add(new InequalityBound(digest.apply(one), digest.apply(other), 1, 0, 0));
+                    bounds.add(new InequalityBound(digest.apply(other), digest.apply(one), 1, 0, 0));
+                }
+            }
+        }
+        return new ReductionPlan(plan.atoms(), plan.links(), plan.lookups(), bounds, null, plan.limits());
     }
 
     private long moved(long limit) {

@@ -47,6 +47,12 @@ class SemiJoinReducerTest {
     }
 
     @Test
+    void soItDoesWithFurtherKeys() {
+        keepsEveryRow(0, 40, plans -> plans.withFurtherKeys(plans.draw()));
+        keepsEveryRow(0, 6, plans -> plans.withFurtherKeys(LayeredPlans.draw(plans)));
+    }
+
+    @Test
     void soDoTheCoveringQueriesThatAreChosenForABatch() {
         coversKeepEveryRow(0, 20, RandomPlans::draw);
         coversKeepEveryRow(0, 4, LayeredPlans::draw);
@@ -95,6 +101,8 @@ class SemiJoinReducerTest {
         int trials = Integer.getInteger("trials", 1500);
         keepsEveryRow(1000, trials, RandomPlans::draw);
         keepsEveryRow(1000, trials / 10, LayeredPlans::draw);
+        keepsEveryRow(1000, trials / 5, plans -> plans.withFurtherKeys(plans.draw()));
+        keepsEveryRow(1000, trials / 20, plans -> plans.withFurtherKeys(LayeredPlans.draw(plans)));
         coversKeepEveryRow(1000, trials / 5, RandomPlans::draw);
         coversKeepEveryRow(1000, trials / 20, LayeredPlans::draw);
     }

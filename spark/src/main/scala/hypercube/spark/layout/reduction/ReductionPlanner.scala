@@ -8,7 +8,7 @@ import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, R
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.layout.{ClusterLayout, KeyStatistics, LayoutDefinition, TableCopies}
 import hypercube.spark.logical.{TableKey, TableRead}
-import hypercube.spark.logical.scans.{AtomBound, CopyChoice, Hop, ScanAtom, ScanGraph, TableProbe, UnionHop}
+import hypercube.spark.logical.scans.{AtomBound, CopyChoice, Hop, HopLookup, ScanAtom, ScanGraph, TableProbe, UnionHop}
 import hypercube.spark.runtime.codegen.{SessionSettings, WordTypes}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 
@@ -32,17 +32,9 @@ private[spark] final class ReductionPlanner(
   val atoms: Seq[ScanAtom] = laidOut.map(graph.atoms)
 
   /** Each has an end for every hop that has a copy by the same variables. */
-  val links: Seq[Seq[Seq[AtomCopy]]] = graph.joins.flatMap { hops =>
-    val byVariables = hops.flatMap(endsOf).groupMap(_._1)(_._2).filter(_._2.size > 1)
-    byVariables.toSeq.sortBy(_._2.head.map(end => end.atom -> end.copy).head).map(_._2)
-  }
+  val links: Seq[Seq[Seq[AtomCopy]]] = graph.joins.flatMap(linksOf)
 
-  private val lookups = for {
-    lookup <- graph.lookups
-    sources = lookup.sources.flatMap(endsOf).toMap
-    hop <- lookup.targets.flatMap(_.tableHops)
-    (variables, Seq(target)) <- endsOf(hop).filter(end => sources.contains(end._1)).maxByOption(_._1.size)
-  } yield new ReductionPlan.Lookup(copied(sources(variables)), target)
+  private val lookups = graph.lookups.flatMap(lookupsOf)
 
   /** Whether any atom can thin another. */
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
@@ -93,7 +85,7 @@ private[spark] final class ReductionPlanner(
     copied(atoms.indices.map(relation)),
     plannedLinks,
     copied(lookups),
-    copied(bounds(tables)),
+    copied(bounds(tables) ++ furtherKeys),
     null,
     limits
   )
@@ -128,6 +120,37 @@ private[spark] final class ReductionPlanner(
       if (atom.isRead) groupedCopy(planned).getOrElse(ReductionPlan.Relation.ANY_COPY)
       else ReductionPlan.Relation.NEVER_READ
     new ReductionPlan.Relation(indexOf(read), copies.table.rows, copied(ranges), copied(predicates), readCopy)
+  }
+
+  private def linksOf(hops: Seq[Hop]): Seq[Seq[Seq[AtomCopy]]] = {
+    val byVariables = hops.flatMap(endsOf).groupMap(_._1)(_._2).filter(_._2.size > 1)
+    byVariables.toSeq.sortBy(_._2.head.map(end => end.atom -> end.copy).head).map(_._2)
+  }
+
+  private def lookupsOf(lookup: HopLookup): Seq[ReductionPlan.Lookup] = {
+    val sources = lookup.sources.flatMap(endsOf).toMap
+    for {
+      hop <- lookup.targets.flatMap(_.tableHops)
+      (variables, Seq(target)) <- endsOf(hop).filter(end => sources.contains(end._1)).maxByOption(_._1.size)
+    } yield new ReductionPlan.Lookup(copied(sources(variables)), target, lookup.worth)
+  }
+
+  private def furtherKeys: Seq[InequalityBound] = {
+    def between(hops: Seq[Hop], some: Seq[AtomCopy], others: Seq[AtomCopy]) = {
+      def sides(end: Seq[AtomCopy]) = end.flatMap { rows =>
+        Some(hops.flatMap(_.tableHops).filter(_.atom == laidOut(rows.atom)).distinct).collect { case Seq(hop) =>
+          FurtherKeys.Side(hop, rows, copiesOf(atoms(rows.atom).read))
+        }
+      }
+      for (one <- sides(some); other <- sides(others); bound <- FurtherKeys.between(one, other)) yield bound
+    }
+    val atLinks =
+      for (hops <- graph.joins; ends <- linksOf(hops); at <- ends.indices; later <- ends.drop(at + 1))
+        yield between(hops, ends(at), later)
+    val atLookups =
+      for (lookup <- graph.lookups; own <- lookupsOf(lookup))
+        yield between(lookup.sources ++ lookup.targets, own.sources.asScala.toSeq, Seq(own.target))
+    (atLinks ++ atLookups).flatten
   }
 
   private def endsOf(hop: Hop): Map[Seq[Int], Seq[AtomCopy]] = hop

@@ -60,8 +60,12 @@ final case class HopQuorum(
     keepsWholeKeys: Boolean,
     lookups: Seq[TableProbe])
 
-/** The targets' rows are needed only if a row of one of the sources has the same values of the variables. */
-final case class HopLookup(sources: Seq[Hop], targets: Seq[Hop])
+/**
+ * The targets' rows are needed only if a row of one of the sources has the same values of the variables.
+ *
+ * @param worth as in `ReductionPlan.Lookup`
+ */
+final case class HopLookup(sources: Seq[Hop], targets: Seq[Hop], worth: Double = Double.PositiveInfinity)
 
 /** A bound between two atoms, whose expressions are bound to their tables' columns. */
 final case class AtomBound(bound: ValueBound, lowAtom: Int, low: Expression, highAtom: Int, high: Expression)

@@ -59,7 +59,7 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
     if (hops.size > 1) joins += hops
     val own = witnessesOf(conjunction).collect { case table: TableWitness => table.scan.number -> atomOf(table) }.toMap
     quorums ++= conjunction.icebergs.flatMap(_.over(own))
-    ValueBounds.of(others ++ partsOfKeys(variables, present), placeOf).foreach(bound(_, variables))
+    ValueBounds.of(others, placeOf).foreach(bound(_, variables))
   }
 
   private def filter(witness: Witness, conditions: Seq[Expression]): Unit = witness match {
@@ -83,16 +83,6 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
       val (touching, apart) = known.partition(_.exists(equation.contains))
       apart :+ (touching.flatten ++ equation).distinct
     }
-
-  /**
-   * Where two witnesses share several variables, a layout may have only one of them as a key, and can test the others. A
-   * null meets no bound, so not those that are joined null-safely.
-   */
-  private def partsOfKeys(variables: Seq[Seq[Attribute]], present: Seq[IsNotNull]): Seq[Expression] = for {
-    parts <- variables.groupBy(_.map(symbol => ownerOf(symbol.exprId)).toSet).values.toSeq if parts.size > 1
-    equal <- parts if present.exists(test => equal.contains(test.child))
-    Seq(one, other) <- equal.combinations(2) if WordTypes.areExact(one.dataType) && one.dataType == other.dataType
-  } yield EqualTo(one, other)
 
   /** A bound on a column holds of the columns that are equal to it too, and in every branch of a union. */
   private def bound(stated: ValueBound, variables: Seq[Seq[Attribute]]): Unit = {
@@ -126,7 +116,7 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
   private def ofStage(lookup: StageLookup): HopLookup = {
     def hops(keys: Seq[Option[Expression]]) =
       hopsOf(keys.zipWithIndex.flatMap { case (key, variable) => key.flatMap(symbolIn).map(_ -> variable) })
-    HopLookup(Seq(UnionHop(lookup.readers.map(hops))), hops(lookup.groups))
+    HopLookup(Seq(UnionHop(lookup.readers.map(hops))), hops(lookup.groups), lookup.worth)
   }
 
   /** @param symbols each with the number of its variable */

@@ -15,8 +15,12 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *
  * @param readers for each, the grouping's keys over its witnesses' symbols, as far as they are known
  * @param groups the same keys, over the symbols of the rows that are grouped
+ * @param worth as in [[HopLookup]]
  */
-private final case class StageLookup(readers: Seq[Seq[Option[Expression]]], groups: Seq[Option[Expression]])
+private final case class StageLookup(
+    readers: Seq[Seq[Option[Expression]]],
+    groups: Seq[Option[Expression]],
+    worth: Double)
 
 /** Keeps track, for [[WitnessRules]], of what each reader wants of the stages around a [[WantedGroups]]. */
 private final class StageDemands(opened: LogicalPlan) {

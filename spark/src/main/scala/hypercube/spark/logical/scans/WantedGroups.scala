@@ -3,6 +3,7 @@ package hypercube.spark.logical.scans
 import scala.collection.mutable
 
 import hypercube.core.tile.RangeFilter
+import hypercube.spark.logical.FlattenedJoins.conjuncts
 import hypercube.spark.logical.{OptimizerBarrier, SharedSubplan, TableRead}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.expressions.IsNotNull
@@ -38,6 +39,9 @@ object WantedGroups {
   /** A table that has one row for so many of a stage's input is taken to have only some of its keys. */
   private val RowsBesideAList = 50
 
+  /** Grouping a row costs as much as so many visits of a semi-join. */
+  private val VisitsWorthGrouping = 2.0
+
   /**
    * The stage's opened plan, under a [[WantedGroups]] if its readers can thin it.
    *
@@ -59,6 +63,14 @@ object WantedGroups {
       def mayPay = !passesOnlyKeys || hasSelectiveWitness(new ScanGraphBuilder(rules, Map.empty).result)
       if (rules.stageLookups.nonEmpty && mayPay) wanted else own
     }
+  }
+
+  /** A HAVING is taken to leave few groups, so that an unwanted row costs only its grouping. */
+  private[scans] def worthOfARow(opened: LogicalPlan): Double = opened match {
+    case Filter(condition, _: Aggregate) if !conjuncts(condition).forall(_.isInstanceOf[IsNotNull]) =>
+      VisitsWorthGrouping
+    case _: Project | _: Filter | _: OptimizerBarrier => worthOfARow(opened.children.head)
+    case _ => Double.PositiveInfinity
   }
 
   private def isOverAnAggregate(grouping: UnaryNode): Boolean =

@@ -190,7 +190,7 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
     demands.keysOf(stage).zip(WantedGroups.groupingOf(plan)) match {
       case Some((readers, grouping)) =>
         val (_, whole) = apart(grouping.child, keysOf(grouping).toSet, mayFail = false)
-        stageLookups += StageLookup(readers, keysOf(grouping).map(whole.values.get))
+        stageLookups += StageLookup(readers, keysOf(grouping).map(whole.values.get), WantedGroups.worthOfARow(plan))
       case None => apart(plan, Set.empty, mayFail = false)
     }
 

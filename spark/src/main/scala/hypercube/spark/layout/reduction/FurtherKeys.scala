@@ -1,0 +1,47 @@
+package hypercube.spark.layout.reduction
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.query.{Formula, InequalityBound, Measure}
+import hypercube.core.reduce.AtomCopy
+import hypercube.spark.layout.TableCopies
+import hypercube.spark.logical.scans.TableHop
+import hypercube.spark.runtime.codegen.WordTypes
+import org.apache.spark.sql.types.{DataType, StringType}
+
+/**
+ * Two atoms meet in their copies by one key, and may share more variables than that key has. Their rows must then have the
+ * same digest of those, which is stated as two bounds.
+ */
+private[reduction] object FurtherKeys {
+
+  /** An atom at a link or a lookup. */
+  final case class Side(hop: TableHop, rows: AtomCopy, copies: TableCopies) {
+    private[FurtherKeys] def keyVariables: Seq[Int] = copies.keys(rows.copy).columns.flatMap(hop.variables.get)
+
+    /** By variable. If it is in several columns, they are equal. */
+    private[FurtherKeys] def columns: Map[Int, (Int, DataType)] =
+      hop.variables.toSeq.sortBy(_._1._1).map(_.swap).toMap
+  }
+
+  /** The two must be of different hops. A null has a digest too, so the join may be null-safe. */
+  def between(one: Side, other: Side): Seq[InequalityBound] = {
+    val (own, theirs) = (one.columns, other.columns)
+    val shared = own.keys.toSeq.sortBy(own(_)._1).diff(one.keyVariables).filter { variable =>
+      theirs.get(variable).exists(column => haveSameForm(own(variable)._2, column._2))
+    }
+    val (low, high) = (measure(one, shared.map(own)), measure(other, shared.map(theirs)))
+    if (shared.isEmpty) Nil else Seq(new InequalityBound(low, high, 1, 0, 0), new InequalityBound(high, low, 1, 0, 0))
+  }
+
+  /** Whether equal values of the two types have the same word, or the same bytes. */
+  private def haveSameForm(one: DataType, other: DataType): Boolean =
+    Seq(one, other).forall(WordTypes.areIntegers) || one == other && (WordTypes.areExact(one) || one == StringType)
+
+  private def measure(side: Side, columns: Seq[(Int, DataType)]): Measure = {
+    def numbers(some: Seq[(Int, DataType)]) =
+      java.util.List.copyOf(some.map(column => Int.box(side.copies.columnOf(column._1).get)).asJava)
+    val (words, strings) = columns.partition(column => WordTypes.areExact(column._2))
+    new Measure("", side.rows.atom, new Formula.Digest(numbers(words), numbers(strings), side.rows.copy), false)
+  }
+}
