@@ -153,10 +153,11 @@ class GuessedSizesTest {
                 QueryReducer$.MODULE$.graphsOf(session, query.queryExecution().optimizedPlan());
         LongPredicate isLaidOut = scratchBytes -> LayoutDesigner.define(
                         session,
-                        joins,
+                        LayoutDesigner.keyUses(joins),
                         LayoutDesigner.copies(session, joins),
                         new ClusterSize(2, 2, 200_000, scratchBytes),
-                        HypercubeSettings$.MODULE$.tuning(session.sessionState().conf()))
+                        HypercubeSettings$.MODULE$.tuning(session.sessionState().conf()),
+                        scala.Option.empty())
                 .isRight();
         assertTrue(isLaidOut.test(6_000_000));
         assertFalse(isLaidOut.test(3_000_000));

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.core.layout.LayoutDesign;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
+import hypercube.store.version.LayoutDesignFile;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
@@ -124,7 +126,7 @@ public final class Store {
     /** A repeat with the same id finds the backup that an earlier attempt has completed, even one that ends meanwhile. */
     public Inventory backUp(Optional<Long> version, Backup backup, String requestId) {
         for (String own : List.of(
-                LoadTransaction.DATA, VersionHistory.VERSIONS, VersionHistory.EXPIRED, "drafts", "leases", "spool")) {
+                LoadTransaction.DATA, VersionHistory.VERSIONS, VersionHistory.EXPIRED, LayoutDesignFile.FOLDER, "drafts", "leases", "spool")) {
             if ((backup.folder() + "/").startsWith(disk.path(own) + "/")) {
                 throw new CodedException(ErrorCode.BAD_OPTION, "A backup cannot lie among the store's own files.");
             }
@@ -255,6 +257,19 @@ public final class Store {
             LoadTransaction.fenceDead(disk, leases);
             snapshots.get().addMissingChecksums();
             return new ExpiryResult(expired, held, collector.get().collect());
+        });
+    }
+
+    /** The design of the standing layout, unless none has been saved or its file cannot be trusted. */
+    public Optional<LayoutDesign> layoutDesign() {
+        return onDisk(new LayoutDesignFile(disk, history)::read);
+    }
+
+    /** It must name only everybody's tables. */
+    public void saveLayoutDesign(LayoutDesign design) {
+        onDisk(() -> {
+            new LayoutDesignFile(disk, history).write(design);
+            return null;
         });
     }
 

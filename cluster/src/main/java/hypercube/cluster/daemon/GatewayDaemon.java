@@ -62,9 +62,20 @@ public final class GatewayDaemon implements Daemon {
             byte[] state = new HttpRequests(spec.patience().dividedBy(2), Map.of())
                     .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
             boolean active = new String(state, StandardCharsets.UTF_8).strip().equals("ready");
-            return active ? DaemonHealth.UP.leading() : DaemonHealth.UP;
+            return active ? DaemonHealth.of(DaemonHealth.State.UP, layoutOf(spec, gateway)).leading() : DaemonHealth.UP;
         } catch (HttpRequests.Unavailable notReady) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
+        }
+    }
+
+    /** Empty if it has no standing layout, or does not say. Its health does not depend on that. */
+    private static String layoutOf(ClusterSpec spec, Machine gateway) {
+        try {
+            byte[] layout = new HttpRequests(spec.patience().dividedBy(10), Map.of())
+                    .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/layout");
+            return new String(layout, StandardCharsets.UTF_8).strip();
+        } catch (IOException silent) {
+            return "";
         }
     }
 

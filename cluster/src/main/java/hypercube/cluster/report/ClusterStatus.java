@@ -10,7 +10,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +25,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
     private static final String COMMAND = "`hypercube cluster ";
     private static final DaemonHealth UNKNOWN =
             DaemonHealth.of(DaemonHealth.State.SILENT, "its supervisor does not answer");
+    private static final Pattern LAYOUT = Pattern.compile("layout of version (\\d+), (\\d+) bytes");
     private static final int MOST_PROBLEMS_SHOWN = 12;
 
     /** Whether files can be written. */
@@ -165,6 +169,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         fields.put("ready", ready());
         fields.put("whole", whole());
         fields.put("gateways", spec.gatewayUrls());
+        layout().ifPresent(layout -> fields.put("layout", layout));
         fields.put("problems", problems());
         fields.put("processes", processes);
         return fields;
@@ -192,6 +197,15 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
             lines.add("! and %d more; --json lists them all".formatted(problems.size() - MOST_PROBLEMS_SHOWN));
         }
         return String.join("\n", lines);
+    }
+
+    /** The standing layout, which the active gateway tells of in its detail. */
+    private Optional<Map<String, Long>> layout() {
+        return reports.values().stream()
+                .map(report -> LAYOUT.matcher(health(report, DaemonRole.GATEWAY).detail()))
+                .filter(Matcher::matches)
+                .map(told -> Map.of("version", Long.valueOf(told.group(1)), "bytes", Long.valueOf(told.group(2))))
+                .findFirst();
     }
 
     private String verdict() {

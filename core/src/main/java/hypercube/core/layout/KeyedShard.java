@@ -73,6 +73,11 @@ public record KeyedShard(
         return arrays().stream().allMatch(array -> array.onHeap() != null);
     }
 
+    /** The same rows under another identity. */
+    KeyedShard anew() {
+        return new KeyedShard(size, columns, groups, twins, lags);
+    }
+
     List<StoredBytes> arrays() {
         var indexes = Stream.concat(groups.arrays(), twins.values().stream().flatMap(TwinIndex::arrays));
         return Stream.concat(indexes, columns.stream().flatMap(PackedColumn::arrays))

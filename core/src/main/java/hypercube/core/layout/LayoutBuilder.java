@@ -65,8 +65,11 @@ public final class LayoutBuilder {
     private final CompletableFuture<LocalLayout> outcome = new CompletableFuture<>();
     private final KeyedShard[][][] shards;
 
-    /** By place. */
-    private final LayoutStorage[] parts;
+    /** By table and place. */
+    private final LayoutStorage[][] parts;
+
+    /** The tables that need no building. */
+    private final BitSet carried = new BitSet();
 
     /** The shards that are inherited, by this member or another. */
     private final BitSet inherited = new BitSet();
@@ -91,7 +94,7 @@ public final class LayoutBuilder {
         this.assignment = assignment;
         this.exchange = exchange;
         this.pool = pool;
-        this.parts = new LayoutStorage[assignment.count(exchange.self())];
+        this.parts = new LayoutStorage[spec.tables().size()][assignment.count(exchange.self())];
         this.threads = pool.newAccount();
         this.storage = storage;
         this.host = host;
@@ -110,6 +113,13 @@ public final class LayoutBuilder {
         return managedBytes / 3;
     }
 
+    /** Takes a table as it is. Every member must do this for the same tables, before it builds. */
+    public void carry(int table, CarriedTable earlier) {
+        carried.set(table);
+        shards[table] = earlier.shards;
+        parts[table] = earlier.parts;
+    }
+
     /** If it fails on one member, the others wait until they are stopped or the exchange is closed. */
     public CompletableFuture<LocalLayout> build() {
         return build(Optional.empty(), new BitSet(), new BitSet());
@@ -126,8 +136,15 @@ public final class LayoutBuilder {
         inherited.or(kept);
         existing.or(kept);
         existing.or(shipped);
-        Arrays.setAll(parts, place -> isInherited(place) ? inherit(earlier.orElseThrow(), place) : storage.newPart());
-        var tables = IntStream.range(0, shards.length)
+        int[] wanted = IntStream.range(0, shards.length)
+                .filter(table -> !carried.get(table))
+                .toArray();
+        for (int table : wanted) {
+            Arrays.setAll(
+                    parts[table],
+                    place -> isInherited(place) ? inherit(earlier.orElseThrow(), table, place) : storage.newPart());
+        }
+        var tables = IntStream.of(wanted)
                 .mapToObj(table -> build(table, earlier, shipped).whenComplete((built, failure) -> {
                     if (failure != null) {
                         stop(failure);
@@ -160,14 +177,12 @@ public final class LayoutBuilder {
         return existing.get(assignment.shard(exchange.self(), place));
     }
 
-    private LayoutStorage inherit(LocalLayout earlier, int place) {
+    private LayoutStorage inherit(LocalLayout earlier, int table, int place) {
         int shard = assignment.shard(exchange.self(), place);
-        LayoutStorage part = earlier.shareWith(storage, shard);
-        for (int table = 0; table < shards.length; table++) {
-            for (int copy = 0; copy < shards[table].length; copy++) {
-                shards[table][copy][place] =
-                        earlier.shard(table, copy, earlier.assignment().place(shard));
-            }
+        LayoutStorage part = earlier.shareWith(storage, table, shard);
+        for (int copy = 0; copy < shards[table].length; copy++) {
+            shards[table][copy][place] =
+                    earlier.shard(table, copy, earlier.assignment().place(shard));
         }
         return part;
     }
@@ -249,14 +264,14 @@ public final class LayoutBuilder {
         });
     }
 
-    private KeyedShard takeShipment(int place, ParcelBuffer arrived) {
+    private KeyedShard takeShipment(int table, int place, ParcelBuffer arrived) {
         List<byte[]> pieces = arrived.drain();
         var inOrder = new ByteArrayInputStream[pieces.size()];
         for (byte[] piece : pieces) {
             inOrder[Parcel.open(piece).sequence()] = new ByteArrayInputStream(piece, Parcel.HEADER_BYTES, piece.length);
         }
         KeyedShard shard = ShardShipment.read(List.of(inOrder));
-        parts[place].keep(shard.arrays());
+        parts[table][place].keep(shard.arrays());
         return shard;
     }
 
@@ -284,7 +299,7 @@ public final class LayoutBuilder {
         }
         try (var loan = host.workspace().borrow(bytes)) {
             loan.granted().join();
-            return exists(place) ? takeShipment(place, arrived) : buildShard(table, copy, place, arrived);
+            return exists(place) ? takeShipment(table, place, arrived) : buildShard(table, copy, place, arrived);
         }
     }
 
@@ -303,7 +318,7 @@ public final class LayoutBuilder {
         };
         KeyedShard built = new ShardPacker(spec, spec.tables().get(table), keys, arrived.drain())
                 .pack(copy, assignment.shard(exchange.self(), place));
-        parts[place].keep(built.arrays());
+        parts[table][place].keep(built.arrays());
         return built;
     }
 

@@ -30,8 +30,8 @@ import java.util.zip.CRC32C;
  * ended. Files are then cut to nothing and deleted, which returns their disk and memory at once. They are never unmapped
  * by force, so not even a reader that broke this rule could reach memory that is something else's.
  *
- * <p>Each shard has a <i>part</i>, a storage of its own which several generations of the layout may share. It is freed with
- * the last of them.
+ * <p>Each shard of each table has a <i>part</i>, a storage of its own which several generations and layouts may share. It is
+ * freed with the last of them.
  */
 public final class LayoutStorage implements AutoCloseable {
     /** A mapping cannot be much longer. */

@@ -23,8 +23,8 @@ public final class LocalLayout {
     /** By table, copy and place. */
     private final KeyedShard[][][] shards;
 
-    /** By place, where the shards of the layout's own tables are kept. */
-    private final LayoutStorage[] parts;
+    /** By table and place, where the shards of the layout's own tables are kept. */
+    private final LayoutStorage[][] parts;
 
     /** The rows of a shard in all tables and copies, and a checksum that tells whether it has come out the same again. */
     public record ShardDigest(int shard, long rows, long checksum) implements Serializable {}
@@ -60,7 +60,7 @@ public final class LocalLayout {
             int member,
             List<LayoutStorage> storages,
             KeyedShard[][][] shards,
-            LayoutStorage[] parts) {
+            LayoutStorage[][] parts) {
         this.parts = parts;
         this.spec = spec;
         this.assignment = assignment;
@@ -126,7 +126,10 @@ public final class LocalLayout {
                             .flatMap(Arrays::stream)
                             .mapToLong(copy -> copy[place].size())
                             .sum();
-                    return new ShardDigest(shardAt(place), rows, parts[place].checksum());
+                    long checksum = Stream.of(parts)
+                            .mapToLong(table -> table[place].checksum())
+                            .sum();
+                    return new ShardDigest(shardAt(place), rows, checksum);
                 })
                 .toList();
     }
@@ -135,12 +138,23 @@ public final class LocalLayout {
         return assignment.owner(shard) == member;
     }
 
-    /** Lets a later generation keep one of this member's shards for as long as its own storage, and gives the shard's part. */
-    LayoutStorage shareWith(LayoutStorage heir, int shard) {
+    /**
+     * Lets another layout keep one of this one's tables for as long as its own storage. Its shards are new objects over the
+     * same arrays, so nothing that is remembered about a shard of this layout applies to them.
+     */
+    public CarriedTable carry(int table, LayoutStorage heir) {
+        IntStream.range(0, places()).forEach(place -> shareWith(heir, table, shardAt(place)));
+        var copies = Stream.of(shards[table])
+                .map(copy -> Stream.of(copy).map(KeyedShard::anew).toArray(KeyedShard[]::new));
+        return new CarriedTable(copies.toArray(KeyedShard[][]::new), parts[table]);
+    }
+
+    /** Lets a later generation keep a table's part of one of this member's shards for as long as its own storage. */
+    LayoutStorage shareWith(LayoutStorage heir, int table, int shard) {
         if (!holds(shard)) {
             throw new IllegalStateException("Shard %d is not here to be inherited".formatted(shard));
         }
-        LayoutStorage part = parts[assignment.place(shard)];
+        LayoutStorage part = parts[table][assignment.place(shard)];
         storages.get(0).use(() -> heir.share(part));
         return part;
     }

@@ -76,6 +76,7 @@ public final class ServerContext {
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
     private final QueryCounters totals = new QueryCounters();
     private final ClusterContact contact = new ClusterContact();
+    private final LayoutFollower layoutFollower = new LayoutFollower(this);
 
     /** Four chores may wait for the store, and the fifth thread is for those that never wait. */
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
@@ -254,6 +255,10 @@ public final class ServerContext {
 
     public ClusterContact contact() {
         return contact;
+    }
+
+    public LayoutFollower layoutFollower() {
+        return layoutFollower;
     }
 
     public QueryRegistry queries() {

@@ -115,6 +115,7 @@ public final class GatewayServer {
         store.complete(VersionCatalog.of(session).store());
         serverContext.watchContact(store.join()::requireReachable);
         warm.set(true);
+        leadership.whenActive(epoch -> serverContext.layoutFollower().start(session));
         if (!leadership.isActive()) {
             new PlannerWarmUp(session, () -> !leadership.isActive()).start();
         }

@@ -39,6 +39,12 @@ final class StatusServer {
                                 HTTP_OK, serverContext.leadership().isActive() ? "ready\n" : "ready to take over\n"));
             case "/metrics" ->
                 page(HTTP_OK, metrics(serverContext) + gauges(GatewayNights.gauges()) + gauges(store.gauges()));
+            case "/layout" ->
+                page(
+                        HTTP_OK,
+                        serverContext.layoutFollower().status()
+                                .map(layout -> "layout of version %d, %d bytes".formatted(layout.version(), layout.bytes()))
+                                .orElse("") + "\n");
             default -> HttpAnswer.empty(HTTP_NOT_FOUND);
         };
         new SmallHttpServer(address, LONGEST_REQUEST, Optional.empty(), pages).start();

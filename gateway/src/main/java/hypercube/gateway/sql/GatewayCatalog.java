@@ -23,6 +23,7 @@ public final class GatewayCatalog extends VersionCatalog implements ProcedureCat
     static final Map<String, Procedure> PROCEDURES = Stream.of(
                     QueryProcedures.ALL,
                     NightProcedures.ALL,
+                    LayoutProcedures.ALL,
                     StatusProcedures.ALL,
                     StoreProcedures.ALL,
                     BackupProcedures.ALL,

@@ -59,6 +59,7 @@ final class SessionBatchEngine implements BatchEngine {
     private final NightSubmission night;
     private final Map<String, String> chosenSettings;
     private final QuerySettings querySettings;
+    private final Runnable leaveLayout;
     private NightUsage counters = NightUsage.NONE;
 
     SessionBatchEngine(ServerContext server, SparkSession session, NightSubmission night) {
@@ -68,6 +69,7 @@ final class SessionBatchEngine implements BatchEngine {
         this.chosenSettings = Optional.ofNullable(night.options().settings())
                 .orElse(Maps.filterKeys(night.session().settings(), key -> !key.equals(STORE_ROOT)));
         this.querySettings = new QuerySettings(session);
+        this.leaveLayout = server.layoutFollower().attend(session, isOperators());
     }
 
     @Override
@@ -256,8 +258,15 @@ final class SessionBatchEngine implements BatchEngine {
 
     @Override
     public void close() {
+        leaveLayout.run();
         CheckedQueries.dropAllOf(session);
         Hypercube.release(session);
+    }
+
+    private boolean isOperators() {
+        return server.users()
+                .map(users -> users.named(night.user()).filter(User::mayDoAnything).isPresent())
+                .orElse(true);
     }
 
     private boolean isOff(String setting) {

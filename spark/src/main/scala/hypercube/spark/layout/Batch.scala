@@ -58,6 +58,9 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   /** True for only the first caller. */
   def claimWarmUp(): Boolean = !isWarm.getAndSet(true)
 
+  /** The layout that it chose last. */
+  def latestLayout: Option[ClusterLayout] = chosen.toOption
+
   def shards: Option[Int] = chosen.toOption.map(_.definition.spec.shards)
 
   /** The layout of the batch's sample, while one is chosen for the whole batch. It gives way to that one. */

@@ -11,7 +11,7 @@ import scala.concurrent.duration._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.report.LayoutEstimate
-import hypercube.spark.ledger.{LayoutBudget, LayoutBuilding}
+import hypercube.spark.ledger.{LayoutBudget, LayoutBuilding, QueryListener}
 import hypercube.spark.logical.{PlanEquivalence, TableSnapshot}
 import hypercube.spark.logical.scans.TableProbe
 import hypercube.spark.runtime.DriverRuntime
@@ -56,9 +56,47 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   private val partners = TrieMap.empty[TableProbe, Int]
   private val smallTables = TrieMap.empty[TableSnapshot, ColumnarRows]
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
-  private var predicates = 0L
+
+  /** Until the first building has taken it. */
+  private var donation = Option.empty[Donation]
+
+  @volatile private var underWay = Option.empty[LayoutGeneration]
+  @volatile private var isAbandoned = false
 
   val appends = new LayoutAppends(this)
+
+  private[layout] val unreported = new UnreportedTables(definition)
+
+  /** Has the first building take from another layout what tables it can. Returns whether there are any. */
+  def takeTablesFrom(donor: ClusterLayout): Boolean = {
+    val offered = Donation.of(donor, definition)
+    synchronized { donation = offered }
+    offered.isDefined
+  }
+
+  /** Lets the donor go, for a layout that may never be built. */
+  def forgoDonation(): Unit = takeDonation().foreach(_.close())
+
+  /** Starts to build it for no query, unless it is built or being built. */
+  def buildInBackground(): CompletableFuture[LayoutGeneration] = synchronized {
+    if (isGone) startBuilding(definition.movedRows, isInBackground = current.isEmpty)
+    current.get.copy()
+  }
+
+  def isBeingBuilt: Boolean = synchronized(current.exists(!_.isDone))
+
+  /** Retires it for good, and stops its building. No query may have chosen it. */
+  def abandon(): Unit = {
+    isAbandoned = true
+    retire()
+    underWay.foreach(_.lose(ClusterLayout.Abandoned))
+  }
+
+  def wasAbandoned: Boolean = isAbandoned
+
+  /** Charges the query for the tables that were built in the background, unless another has been. */
+  def reportBackgroundWork(query: QueryListener): Unit =
+    unreported.take().foreach(cost => query.sent(cost.rows, cost.networkBytes))
 
   /** None unless it is built and whole. */
   def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
@@ -90,7 +128,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     def refusal =
       new IllegalStateException(
         "the layout was lost too often, and one more building could move over 1.5 times its estimate")
-    if (isGone && remainingRows.map(startBuilding).isEmpty) CompletableFuture.failedFuture(refusal)
+    if (isGone && remainingRows.map(startBuilding(_)).isEmpty) CompletableFuture.failedFuture(refusal)
     else {
       startReviews()
       val building = lastBuilding
@@ -123,20 +161,23 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   }
 
   /** Frees its memory once nobody uses it. */
-  def retire(): Unit = change {
-    isRetired = true
-    restsUntil = ClusterLayout.Rest.fromNow
+  def retire(): Unit = {
+    forgoDonation()
+    change {
+      isRetired = true
+      restsUntil = ClusterLayout.Rest.fromNow
+    }
   }
 
   /** Lets it stay in memory between queries again. */
   def reinstate(): Unit = synchronized { isRetired = false }
 
-  /** Equal for filters that pass the same rows, as long as they are in use. */
+  /** Equal for filters that pass the same rows, as long as they are in use. No other layout has the same number. */
   def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {
     if (predicateIds.size > ClusterLayout.RememberedPredicates) predicateIds.remove(predicateIds.keySet.iterator.next())
     predicateIds.computeIfAbsent(
       (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings),
-      _ => { predicates += 1; predicates })
+      _ => ClusterLayout.predicates.incrementAndGet())
   }
 
   /** Counted once for the layout, by the first query that asks. */
@@ -167,13 +208,24 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   private def isGone: Boolean = current.forall(building => building.isDone && built(building).forall(_.isLost))
 
-  private def startBuilding(mostRows: Long): Unit = {
+  private def takeDonation(): Option[Donation] = synchronized(donation.tapEach(_ => donation = None).headOption)
+
+  /** Waits for the building that is under way, if there is one. */
+  private def readyInTheEnd: Option[LayoutGeneration] = {
+    synchronized(current).foreach(building => Try(building.join()))
+    ready
+  }
+
+  private def startBuilding(mostRows: Long, isInBackground: Boolean = false): Unit = {
     estate = current.flatMap(built).orElse(estate)
     val predecessor = estate
     val building = new LayoutBuilding(definition.movedRows, mostRows)
     countBuilding(building)
-    current = Some(
-      CompletableFuture.supplyAsync(() => build(predecessor, building, ClusterLayout.Tries), ClusterLayout.building))
+    val offered = takeDonation()
+    def work() =
+      try build(predecessor, offered, building, isInBackground, ClusterLayout.Tries)
+      finally offered.foreach(_.close())
+    current = Some(CompletableFuture.supplyAsync(() => work(), ClusterLayout.building))
   }
 
   private def countBuilding(building: LayoutBuilding): Unit = {
@@ -222,7 +274,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val executors = roster.choose(serving.executors)
     if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
       val building = unlimitedBuilding
-      val heir = buildOn(executors, Some(serving), building)
+      val heir = buildOn(executors, Some(serving), None, building, isInBackground = false)
       var isUsed = false
       change {
         isUsed = current.flatMap(built).contains(serving)
@@ -241,17 +293,27 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   @tailrec private def build(
       predecessor: Option[LayoutGeneration],
+      offered: Option[Donation],
       building: LayoutBuilding,
+      isInBackground: Boolean,
       tries: Int): LayoutGeneration = Try {
-    val holders = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound)
+    val donor = offered.flatMap(_.donor.readyInTheEnd)
+    val holders = predecessor.orElse(donor).toSeq.flatMap(_.executors).filter(roster.isSound)
     val executors = roster.choose(holders)
     if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
-    buildOn(executors, predecessor.filter(_.canBeInherited), building)
+    val usable = offered.zip(donor.filter(_.executors == executors))
+    if (usable.isEmpty) offered.foreach(_.close())
+    val generation = buildOn(executors, predecessor.filter(_.canBeInherited), usable, building, isInBackground)
+    val taken = usable.map(_._1)
+    taken.foreach(unreported.inherit)
+    if (isInBackground) generation.takeCost().foreach(unreported.add(_, taken.fold(Set.empty[Int])(_.tables.keySet)))
+    generation
   } match {
     case Success(generation) =>
       predecessor.foreach(_.lose("The layout has been mended"))
       brokenInARow.set(0)
       generation
+    case Failure(_) if isAbandoned => throw new LayoutLostException(ClusterLayout.Abandoned)
     case Failure(costly: CostlyBuildingException) => throw costly
     case Failure(broken: BrokenBuildingException) =>
       ClusterLayout.log.warn(broken.getMessage)
@@ -265,7 +327,8 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
         throw new LayoutLostException(s"The layout could not be built: ${cause.getMessage}")
       }
       Thread.sleep(ClusterLayout.RetryPause.toMillis)
-      build(predecessor, building, tries - 1)
+      offered.foreach(_.close())
+      build(predecessor, None, building, isInBackground, tries - 1)
   }
 
   /** The fault may lie in what is inherited, so the next try begins from nothing. */
@@ -277,10 +340,16 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   private def buildOn(
       executors: Seq[String],
       predecessor: Option[LayoutGeneration],
-      building: LayoutBuilding): LayoutGeneration = {
+      donation: Option[(Donation, LayoutGeneration)],
+      building: LayoutBuilding,
+      isInBackground: Boolean): LayoutGeneration = {
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
     val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
-    generation.build(predecessor, building)
+    underWay = Some(generation)
+    try {
+      if (isAbandoned) throw new LayoutLostException(ClusterLayout.Abandoned)
+      generation.build(predecessor, donation, building, isInBackground)
+    } finally underWay = None
     generation
   }
 }
@@ -292,6 +361,8 @@ private[spark] object ClusterLayout {
   private val ReviewPause = 3.seconds
   private val Claim = 1.minute
   private val RememberedPredicates = 4096
+  private val Abandoned = "The layout is no longer wanted"
+  private val predicates = new AtomicLong
   private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
 
   private val building = inBackground("hypercube-layout")

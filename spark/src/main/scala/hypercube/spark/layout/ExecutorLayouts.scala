@@ -27,6 +27,9 @@ private[spark] final class ExecutorLayouts(
     threads: ThreadFactory) {
   private val members = new ConcurrentHashMap[Int, LayoutMember]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
+
+  /** A piece of a building holds its thread for seconds, and no query on another layout should wait for that. */
+  private val backgroundPool = new PriorityThreadPool(runtime.cores, threads)
   private val timer = new ScheduledThreadPoolExecutor(1, threads)
   timer.setRemoveOnCancelPolicy(true)
 
@@ -67,6 +70,7 @@ private[spark] final class ExecutorLayouts(
   def close(): Unit = {
     members.values.foreach(_.close(Nil))
     pool.close()
+    backgroundPool.close()
     timer.shutdownNow()
   }
 
@@ -87,7 +91,10 @@ private[spark] final class ExecutorLayouts(
         .whenCompleteAsync((_, failure) => reportBroken(generation, member, failure), runtime.waitingThreads)
       Future.unit
     case LayoutCommand.TryLinks => members(generation).tryLinks().asScala
-    case build: LayoutCommand.Build => members(generation).build(build, predecessorOf(generation)).asScala
+    case carry: LayoutCommand.Carry => Future.successful(members(generation).carry(carry, members(carry.donor)))
+    case build: LayoutCommand.Build =>
+      val builders = if (build.isInBackground) backgroundPool else pool
+      members(generation).build(build, predecessorOf(generation), builders).asScala
     case covers: LayoutCommand.InheritCovers =>
       members(generation).inheritCovers(covers, predecessorOf(generation)).asScala
     case LayoutCommand.CountWaiting => Future.successful(members(generation).waitingForMemory)

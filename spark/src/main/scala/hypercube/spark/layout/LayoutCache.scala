@@ -1,9 +1,12 @@
 package hypercube.spark.layout
 
+import java.util.concurrent.CompletableFuture
 import java.util.concurrent.locks.ReentrantLock
 
+import scala.collection.mutable
+
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage}
-import hypercube.spark.logical.{RowOrigins, TableSnapshot}
+import hypercube.spark.logical.{RowOrigins, TableKey, TableSnapshot}
 import hypercube.spark.logical.scans.ScanGraph
 import hypercube.spark.runtime.{DriverRuntime, ExecutorRuntime, HypercubeConf}
 import hypercube.spark.runtime.scope.SessionLocal
@@ -58,6 +61,21 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private var displaced = List.empty[ClusterLayout]
   @volatile private var capacity = ClusterSize(1, 1, 0, 0)
 
+  /** The sessions of the nights that are running. */
+  private var nights = List.empty[SparkSession]
+
+  /** The layouts of operators' nights and of the standing design. A new layout takes its unchanged tables from these. */
+  private val standing = mutable.WeakHashMap.empty[ClusterLayout, Unit]
+
+  /** A standing layout that no batch has chosen or takes tables from, so that its building may be stopped. */
+  @volatile private var unchosen = Option.empty[ClusterLayout]
+
+  /** Until the result is run, no standing layout takes the place of the one that the session's batch has chosen. */
+  def attend(night: SparkSession): Runnable = {
+    synchronized(nights ::= night)
+    () => synchronized { nights = nights.filter(_ ne night) }
+  }
+
   def batchOf(session: SparkSession): Option[Batch] = batches.get(session)
 
   def expect(session: SparkSession, join: ScanGraph, hasPriority: Boolean): Unit =
@@ -80,21 +98,80 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
 
   def isEmpty: Boolean = layouts.isEmpty
 
+  /** Those that have a place, the latest wanted first. */
+  private[layout] def all: Seq[ClusterLayout] = layouts
+
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
   def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] = {
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
       capacity = cluster
-      val layout = findOrDesign(session, joins, cluster, conf, takesAppends = asksWhatIsNew(joins))
-      layout.foreach(keep(_, batchOf(session).forall(_.hasPriority), batchOf(session).flatMap(_.layoutOfSample)))
-      layout
+      val hasPriority = batchOf(session).forall(_.hasPriority)
+      findOrDesign(session, joins, cluster, conf, takesAppends = asksWhatIsNew(joins)).map { case (layout, donor) =>
+        val taken = donor.filter(layout.takeTablesFrom)
+        unchosen = unchosen.filterNot(own => (own eq layout) || taken.contains(own))
+        if (hasPriority) stopUnchosen()
+        if (!keep(layout, hasPriority, batchOf(session).flatMap(_.layoutOfSample))) layout.forgoDonation()
+        synchronized(if (hasPriority && nights.exists(_ eq session)) standing(layout) = ())
+        layout
+      }
     } finally designing.unlock()
+  }
+
+  /**
+   * Starts to build a standing layout in the background, unless one is there. None if the layouts of nights and queries
+   * leave no room for it on the heap now.
+   */
+  private[layout] def buildStanding(
+      session: SparkSession,
+      wanted: Seq[TableCopies],
+      keyUses: Map[(TableSnapshot, TableKey), Int],
+      conf: HypercubeConf): Either[String, Option[(ClusterLayout, CompletableFuture[LayoutGeneration])]] = {
+    designing.lockInterruptibly()
+    try {
+      val cluster = clusterSize
+      capacity = cluster
+      findOrDefine(session, wanted, keyUses, cluster, conf).map { case (layout, donor) =>
+        val isNew = !layouts.contains(layout)
+        donor.foreach(layout.takeTablesFrom)
+        val hasPlace = synchronized {
+          standing(layout) = ()
+          def isHeld(other: ClusterLayout) = isOfANight(other) || other.isInUse && !standing.contains(other)
+          !isNew || place(layout, isHeld, isUrgent = false, mayUseFiles = !layouts.exists(isHeld))
+        }
+        if (!hasPlace) layout.forgoDonation()
+        if (hasPlace && isNew) unchosen = Some(layout)
+        Option.when(hasPlace)(layout -> layout.buildInBackground())
+      }
+    } finally designing.unlock()
+  }
+
+  /** Stops the building of a standing layout, unless a batch wants it or is choosing now. */
+  private[layout] def stopUnchosen(): Unit = if (designing.tryLock()) {
+    try
+      for (layout <- unchosen if layout.isBeingBuilt) {
+        synchronized { layouts = layouts.filter(_ ne layout) }
+        layout.abandon()
+      }
+    finally {
+      unchosen = None
+      designing.unlock()
+    }
+  }
+
+  /** Frees the standing layouts that this one has replaced, unless a night is running that may yet choose one. */
+  private[layout] def retireStandingBut(latest: ClusterLayout): Unit = synchronized {
+    val (dropped, kept) = layouts.partition(layout => (layout ne latest) && standing.contains(layout))
+    if (nights.isEmpty) {
+      layouts = kept
+      dropped.foreach(_.retire())
+    }
   }
 
   /** What [[layoutFor]] would give now, if no layout took in appends. It gets no place in memory, and takes none from another. */
   def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
-    findOrDesign(session, joins, clusterSize, conf, takesAppends = false)
+    findOrDesign(session, joins, clusterSize, conf, takesAppends = false).map(_._1)
 
   /**
    * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
@@ -107,25 +184,40 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
    */
   def keep(wanted: ClusterLayout, hasPriority: Boolean, replaced: Option[ClusterLayout] = None): Boolean =
     synchronized {
-      displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
-      val (used, idle) = layouts.filter(_ ne wanted).partition { layout =>
+      def isHeld(layout: ClusterLayout) =
         !replaced.contains(layout) && (if (hasPriority) layout.isUsedWithPriority
                                        else layout.isInUse || layout.isClaimed)
-      }
-      val all = wanted :: used ::: idle.sortBy(!_.isInUse)
-      def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
-      val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
-      val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
-      val hasRoom = kept.size > used.size && (hasPriority || displaced.isEmpty)
-      if (hasRoom) {
-        layouts = kept
-        wanted.reinstate()
-        dropped.foreach(_.retire())
-        displaced ++= dropped.filter(_.isInUse)
-      }
       if (hasPriority) wanted.claim()
-      layouts.contains(wanted)
+      place(wanted, isHeld, isUrgent = hasPriority, mayUseFiles = true)
     }
+
+  /**
+   * @param isHeld the layouts that do not give way
+   * @param isUrgent whether it gets a place even while a displaced layout is still in use
+   */
+  private def place(
+      wanted: ClusterLayout,
+      isHeld: ClusterLayout => Boolean,
+      isUrgent: Boolean,
+      mayUseFiles: Boolean): Boolean = {
+    displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
+    val (used, idle) = layouts.filter(_ ne wanted).partition(isHeld)
+    val ranked = wanted :: used ::: idle.sortBy(!_.isInUse)
+    val sizes = ranked.inits.toSeq.init.map(together => LayoutDefinition.bytesOf(together.map(_.definition)))
+    def within(bytes: Long) = sizes.count(_ <= bytes)
+    val withFiles = if (mayUseFiles) within(capacity.layoutBytes).min(1 + used.size) else 0
+    val (kept, dropped) = ranked.splitAt(within(capacity.heapBytes).max(withFiles).min(LayoutCache.MostLayouts).max(1))
+    if (kept.size > used.size && (isUrgent || displaced.isEmpty)) {
+      layouts = kept
+      wanted.reinstate()
+      dropped.foreach(_.retire())
+      displaced ++= dropped.filter(_.isInUse)
+    }
+    layouts.contains(wanted)
+  }
+
+  private def isOfANight(layout: ClusterLayout): Boolean =
+    nights.exists(batchOf(_).exists(_.latestLayout.contains(layout)))
 
   /** Such queries touch few rows, so building a layout again would be much of their work. For others it soon pays. */
   private def asksWhatIsNew(joins: Seq[ScanGraph]): Boolean =
@@ -136,21 +228,42 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
       joins: Seq[ScanGraph],
       cluster: ClusterSize,
       conf: HypercubeConf,
-      takesAppends: Boolean) = {
+      takesAppends: Boolean): Either[String, (ClusterLayout, Option[ClusterLayout])] = {
     val wanted = LayoutDesigner.copies(session, joins)
-    def serves(layout: ClusterLayout, all: Seq[TableCopies]) = layout.isWorthAwaiting &&
-      all.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
-      conf.shards.forall(_ == layout.definition.spec.shards) && conf.magnify == layout.definition.magnify
-    val known = layouts.find(serves(_, wanted)).orElse {
+    val known = layouts.find(serves(_, wanted, conf)).orElse {
       layouts.find { layout =>
-        takesAppends && layout.ready.isDefined && serves(layout, wanted.map(layout.appends.inLaidOutTerms))
+        takesAppends && layout.ready.isDefined && serves(layout, wanted.map(layout.appends.inLaidOutTerms), conf)
       }
     }
-    known.toRight(()).left.flatMap { _ =>
+    known.map(layout => Right(layout -> None)).getOrElse {
       if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
-      else LayoutDesigner.define(session, joins, wanted, cluster, conf).map(new ClusterLayout(runtime, _))
+      else findOrDefine(session, wanted, LayoutDesigner.keyUses(joins), cluster, conf)
     }
   }
+
+  /** The layout and, if it is new, the standing one that has most of its rows. */
+  private def findOrDefine(
+      session: SparkSession,
+      wanted: Seq[TableCopies],
+      keyUses: Map[(TableSnapshot, TableKey), Int],
+      cluster: ClusterSize,
+      conf: HypercubeConf): Either[String, (ClusterLayout, Option[ClusterLayout])] =
+    layouts.find(serves(_, wanted, conf)).map(layout => Right(layout -> None)).getOrElse {
+      def usableRows(layout: ClusterLayout) = wanted.flatMap(layout.definition.tableFor).map(_.movedRows).sum
+      // One that is being built is worth waiting for only if most of its rows are wanted.
+      def isAtHand(layout: ClusterLayout) =
+        layout.ready.isDefined || layout.isBeingBuilt && 2 * usableRows(layout) > layout.definition.movedRows
+      val donor = synchronized(layouts.filter(standing.contains))
+        .filter(layout => usableRows(layout) > 0 && isAtHand(layout) && layout.definition.magnify == conf.magnify)
+        .maxByOption(layout => usableRows(layout) -> layout.ready.isDefined)
+      LayoutDesigner
+        .define(session, keyUses, wanted, cluster, conf, donor.map(_.definition))
+        .map(new ClusterLayout(runtime, _) -> donor)
+    }
+
+  private def serves(layout: ClusterLayout, wanted: Seq[TableCopies], conf: HypercubeConf): Boolean =
+    layout.isWorthAwaiting && layout.definition.wasDesignedFor(wanted) &&
+      conf.shards.forall(_ == layout.definition.spec.shards) && conf.magnify == layout.definition.magnify
 
   private def clusterSize: ClusterSize = {
     val memory = runtime.greetExecutors()

@@ -47,6 +47,9 @@ private[layout] final case class LaidOutTable(
     census: TableCensus) {
   def rows: Long = copies.table.rows
 
+  /** The rows that are moved to build its copies. */
+  def movedRows: Long = rows * copies.keys.size
+
   lazy val bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
     sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
   }.sum
@@ -69,6 +72,7 @@ private[layout] final case class LaidOutTable(
  * All that it takes to build a layout, as often as need be and on whichever executors there are.
  *
  * @param wanted what it was designed for, which is more than it has if that did not fit
+ * @param keyUses how many queries join on each of the wanted keys
  * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
  * @param magnify what its shards were sized for
@@ -77,6 +81,7 @@ private[spark] final case class LayoutDefinition(
     spec: LayoutSpec,
     tables: Seq[LaidOutTable],
     wanted: Seq[TableCopies],
+    keyUses: Map[(TableSnapshot, TableKey), Int],
     heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings,
@@ -88,14 +93,30 @@ private[spark] final case class LayoutDefinition(
     ClusterModel.planned(session).holding(tables.map(_.rows).max)
 
   /** The rows that are moved to build it. */
-  def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum
+  def movedRows: Long = tables.map(_.movedRows).sum
 
   /** A forecast of the memory and scratch space that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
 
+  def wasDesignedFor(wishes: Seq[TableCopies]): Boolean = wishes.forall(wish => wanted.exists(_.serves(wish)))
+
+  /** The table that was laid out for this wish, or for one that includes it. */
+  def tableFor(wish: TableCopies): Option[LaidOutTable] =
+    indexOf(wish.table).filter(_ => wasDesignedFor(Seq(wish))).map(tables)
+
   def keysOf(table: TableSnapshot): Seq[TableKey] = indexOf(table).toSeq.flatMap(tables(_).copies.keys)
 
   def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table.id == table.id)).filter(_ >= 0)
+}
+
+private[spark] object LayoutDefinition {
+
+  /** A forecast for layouts that are held together. A table that one has from another counts once. */
+  def bytesOf(all: Seq[LayoutDefinition]): Long = all
+    .flatMap(own => own.tables.map(table => (table.scan.id, own.spec.shards, own.spec.heavyKeys.toSeq) -> table.bytes))
+    .toMap
+    .values
+    .sum
 }

@@ -26,6 +26,9 @@ private[spark] object LayoutDesigner {
   /** A shard's bitmap then fits a core's cache. */
   private val LargestShardRows = 1500000L
 
+  /** Tables may grow so far before all of them are cut into more shards. */
+  private val MostShardGrowth = 1.25
+
   /** Fewer rows are not worth a thread of their own. */
   private val SmallestShardRows = 50000L
 
@@ -84,19 +87,27 @@ private[spark] object LayoutDesigner {
     }
   }
 
+  /** How many of the queries join on each key of a stored table. */
+  def keyUses(queries: Seq[ScanGraph]): Map[(TableSnapshot, TableKey), Int] =
+    queries.flatMap(keysOf).filterNot(_.table.isComputed).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
+
   /**
    * Reads the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
    *
-   * @param wanted the [[copies]] for these queries
+   * @param earlier a layout whose tables are taken as they are if they serve, and whose shards are kept if they still suit
    */
   def define(
       session: SparkSession,
-      queries: Seq[ScanGraph],
+      uses: Map[(TableSnapshot, TableKey), Int],
       wanted: Seq[TableCopies],
       cluster: ClusterSize,
-      conf: HypercubeConf): Either[String, LayoutDefinition] = {
-    val sampled = TableSurvey.of(session, wanted, cluster)
-    lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
+      conf: HypercubeConf,
+      earlier: Option[LayoutDefinition]): Either[String, LayoutDefinition] = {
+    // A table that lost a copy for want of memory gets another chance.
+    val known = wanted.map(wish => earlier.flatMap(_.tableFor(wish)).filter(_.copies.serves(wish)))
+    val unknown = wanted.zip(known).collect { case (wish, None) => wish }
+    val surveyed = (if (unknown.isEmpty) Nil else TableSurvey.of(session, unknown, cluster)).iterator
+    val sampled = known.map(_.getOrElse(surveyed.next()))
     def spare(tables: Seq[LaidOutTable]) =
       cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
     val tables =
@@ -106,12 +117,17 @@ private[spark] object LayoutDesigner {
         val planned = ClusterModel.planned(session).holding(tables.map(_.rows).max)
         val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster, planned.executorLoad)).max)
         val specs = java.util.List.copyOf(tables.map(_.copies.spec).asJava)
-        val spec = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf))
+        val best = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf))
+        val spec = earlier
+          .map(_.spec)
+          .filter(own => known.exists(_.isDefined) && conf.shards.forall(_ == own.shards) && suits(own, best))
+          .fold(best)(_.withTables(specs))
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
         LayoutDefinition(
           spec,
           tables,
           wanted,
+          uses,
           heapBytes,
           cluster.workingBytes,
           SessionSettings.of(session),
@@ -120,6 +136,11 @@ private[spark] object LayoutDesigner {
       f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
     )
   }
+
+  /** Whether an earlier layout's shards are near enough to the best, and spread every key that is now heavy. */
+  private def suits(earlier: LayoutSpec, best: LayoutSpec): Boolean =
+    best.shards <= MostShardGrowth * earlier.shards && earlier.shards <= 2 * best.shards &&
+      best.heavyKeys.forall(earlier.heavyIndex(_) >= 0)
 
   /** It drops the one that frees most bytes for each query that joins on its key. */
   private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {

@@ -72,6 +72,11 @@ private[spark] final class LayoutGeneration(
 
   @volatile private var sampled = Seq.empty[ColumnarRows]
 
+  @volatile private var size = 0L
+
+  /** What its shards take in memory and in files, once it is built. */
+  def bytes: Long = size
+
   /** By table, once it is built. */
   def samples: Seq[ColumnarRows] = sampled
 
@@ -93,16 +98,31 @@ private[spark] final class LayoutGeneration(
   /** Whether the members still have their shards. */
   def canBeInherited: Boolean = isBuilt && !isClosed.get
 
-  /** Returns when every member has its shards. Those that it has from the predecessor are not built again. */
-  def build(predecessor: Option[LayoutGeneration], building: LayoutBuilding): Unit = try {
+  /**
+   * Returns when every member has its shards. Those that it has from the predecessor are not built again.
+   *
+   * @param donation only without a predecessor, and with a generation of the donor that has the same executors
+   */
+  def build(
+      predecessor: Option[LayoutGeneration],
+      donation: Option[(Donation, LayoutGeneration)],
+      building: LayoutBuilding,
+      isInBackground: Boolean): Unit = try {
     val start = System.nanoTime
     runtime.open(id, this)
     watchExecutors()
-    open(predecessor)
-    val scans = definition.tables.filter(_ => placement.lacksShards).map(table => scansOf(table.copies, table.scan))
+    open(predecessor, donation.map(_._2))
+    for ((offered, donor) <- donation) {
+      askAll[Unit](_ => LayoutCommand.Carry(donor.id, offered.tables))
+      offered.close()
+    }
+    val scans = definition.tables.zipWithIndex.filter(_ => placement.lacksShards).map { case (table, number) =>
+      if (donation.exists(_._1.tables.contains(number))) executors.map(_ => TableScan(Array.empty, Map.empty, Nil))
+      else scansOf(table.copies, table.scan)
+    }
     val inherited = placement.inherited
-    val movedRows =
-      definition.movedRows - predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
+    val movedRows = definition.movedRows - donation.fold(0L)(_._1.movedRows) -
+      predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
     if (movedRows > building.mostRows) throw new CostlyBuildingException(movedRows)
     building.rows = movedRows
     val built = askAll[BuiltLayout] { member =>
@@ -113,7 +133,8 @@ private[spark] final class LayoutGeneration(
         inherited,
         placement.shipped,
         definition.workingBytes,
-        definition.settings)
+        definition.settings,
+        isInBackground)
     }
     digests = built.flatMap(_.digests).sortBy(_.shard).toIndexedSeq
     predecessor.filter(_.digests != digests && !(inherited.isEmpty && placement.shipped.isEmpty)).foreach { before =>
@@ -129,7 +150,8 @@ private[spark] final class LayoutGeneration(
     predecessor.foreach(before => before.forget(before.id))
     val seconds = (System.nanoTime - start) / 1e9
     val networkBytes = built.map(_.networkBytes).sum + coverBytes.get
-    unreportedCost.set(Some(LayoutCost(movedRows, networkBytes, built.map(_.bytes).sum, seconds)))
+    size = built.map(_.bytes).sum
+    unreportedCost.set(Some(LayoutCost(movedRows, networkBytes, size, seconds)))
     isBuilt = true
     LayoutGeneration.log.info(
       f"Generation $id of a layout took $seconds%.2f s on ${executors.size} executors. It kept ${inherited.cardinality} " +
@@ -304,11 +326,13 @@ private[spark] final class LayoutGeneration(
     case other => throw new IllegalArgumentException(s"$other is not for a layout")
   }
 
-  private def open(predecessor: Option[LayoutGeneration]): Unit = {
+  private def open(predecessor: Option[LayoutGeneration], donor: Option[LayoutGeneration]): Unit = {
     val (addresses, ownCores) = askAll[(PeerAddress, Int)](_ => LayoutCommand.Listen).toVector.unzip
     cores = ownCores
     val heirs = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound).toSet
-    placement = ShardPlacement.of(definition.spec.shards, addresses, speeds, predecessor.map(_.placement), heirs)
+    placement = donor
+      .map(_.placement.forAnotherLayout)
+      .getOrElse(ShardPlacement.of(definition.spec.shards, addresses, speeds, predecessor.map(_.placement), heirs))
     askAll[Unit] { member =>
       val earlier = predecessor.filter(_ => heirs(executors(member))).map(_.id)
       LayoutCommand.Open(member, addresses, assignment, placement.deputies, definition.heapBytes, earlier)

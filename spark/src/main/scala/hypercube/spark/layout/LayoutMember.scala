@@ -50,6 +50,7 @@ private[layout] final class LayoutMember(
   private val reducer = new CompletableFuture[SemiJoinReducer]
   private val measurements = new ConcurrentHashMap[(Long, Int), CompletableFuture[SemiJoinReducer.Sums]]().asScala
   @volatile private var base: LayoutCommand.Build = _
+  @volatile private var carried = Map.empty[Int, CarriedTable]
 
   /** The member to do without, if the exchange has broken because one could not be reached, or this one's disk has failed. */
   def suspect: Option[PeerAddress] = Try(exchange.broken.getNow(null)).failed.toOption.map(_.getCause).collect {
@@ -91,11 +92,18 @@ private[layout] final class LayoutMember(
     exchange.finish(step).thenApply(_ => ())
   }
 
-  def build(command: LayoutCommand.Build, earlier: Option[LayoutMember]): CompletableFuture[BuiltLayout] = {
+  def carry(command: LayoutCommand.Carry, donor: LayoutMember): Unit =
+    carried = command.tables.transform((_, theirs) => donor.builtReducer.get.layout.carry(theirs, storage))
+
+  def build(
+      command: LayoutCommand.Build,
+      earlier: Option[LayoutMember],
+      threads: PriorityThreadPool): CompletableFuture[BuiltLayout] = {
     base = command
     val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
     val builder =
-      new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, storage, scans)
+      new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, threads, storage, scans)
+    for ((table, shards) <- carried) builder.carry(table, shards)
     val before = earlier.flatMap(_.builtReducer)
     describe(builder, builder.build(before.map(_.layout).toJava, command.inherited, command.shipped), storage) {
       layout =>

@@ -36,10 +36,18 @@ object LayoutCommand {
   case object TryLinks extends LayoutCommand
 
   /**
+   * Goes to every member before it builds. It takes tables from a generation of another layout, which may then be closed.
+   *
+   * @param tables by their numbers in this layout, those in the other
+   */
+  final case class Carry(donor: Int, tables: Map[Int, Int]) extends LayoutCommand
+
+  /**
    * Answered with a [[BuiltLayout]].
    *
    * @param inherited the shards that their owners have from the predecessor
    * @param shipped those that other members have from it
+   * @param isInBackground whether queries on other layouts are meant to go on meanwhile
    */
   final case class Build(
       spec: LayoutSpec,
@@ -47,7 +55,8 @@ object LayoutCommand {
       inherited: BitSet,
       shipped: BitSet,
       workingBytes: Long,
-      settings: SessionSettings)
+      settings: SessionSettings,
+      isInBackground: Boolean)
       extends LayoutCommand
 
   /**

@@ -25,6 +25,10 @@ private[layout] final case class ShardPlacement(
   /** By shard, the member that backs up the survivors of covering queries. */
   val deputies: Array[Int] = assignment.deputies(members.map(_.executor).asJava, members.map(_.host).asJava)
 
+  /** The same owners for another layout, none of whose shards is built yet. */
+  def forAnotherLayout: ShardPlacement =
+    ShardPlacement(members, assignment, new BitSet, new BitSet, coverSources.map(_ => ShardAssignment.NOBODY))
+
   /** Whether the tables must be scanned. */
   def lacksShards: Boolean = inherited.cardinality + shipped.cardinality < assignment.shards
 

@@ -189,6 +189,7 @@ private[spark] final class QueryReducer(
       generation: LayoutGeneration,
       isRepeat: Boolean) = {
     val lost = Option.when(isRepeat)("The layout was lost in a pass, so the semi-joins were begun again.")
+    if (hasPriority) layout.reportBackgroundWork(listener)
     val built = SurvivorService.reportLayout(generation, listener).map { cost =>
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."

@@ -81,6 +81,13 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
         return Optional.of(Long.parseLong(chosen));
     }
 
+    /** Empty unless the table is a store's, and everybody's. */
+    public static Optional<String> publicNameOf(Table table) {
+        return table instanceof SnapshotTable stored && TableName.parse(stored.name()).owner().isEmpty()
+                ? Optional.of(stored.name())
+                : Optional.empty();
+    }
+
     /** Runs an action whose queries all read the pinned version. */
     public static <T> T reading(VersionPin pin, Supplier<T> action) {
         try (var scope = VersionScope.open(

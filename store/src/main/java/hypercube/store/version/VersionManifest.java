@@ -31,25 +31,34 @@ final class VersionManifest {
                 version.publishedAt().toEpochMilli(),
                 version.key().orElse(null),
                 version.tables());
-        return seal(JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(fields));
+        return writeSealed(fields);
     }
 
     /** The version, or nothing if the bytes are damaged in any way. */
     static Optional<LoadVersion> decode(byte[] manifest) {
-        byte[] body = ArrayUtils.subarray(manifest, HEADER_BYTES, manifest.length);
-        if (!Arrays.equals(manifest, seal(body))) {
+        return readSealed(manifest, Fields.class)
+                .filter(fields -> fields.version > 0 && fields.load != null)
+                .filter(fields -> fields.tables != null && !fields.tables.containsValue(null))
+                .map(fields -> new LoadVersion(
+                        fields.version,
+                        fields.load,
+                        Instant.ofEpochMilli(fields.publishedMillis),
+                        Optional.ofNullable(fields.key),
+                        fields.tables));
+    }
+
+    static byte[] writeSealed(Record fields) throws IOException {
+        return seal(JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(fields));
+    }
+
+    /** Nothing if the bytes are damaged, or have other fields. */
+    static <T> Optional<T> readSealed(byte[] file, Class<T> type) {
+        byte[] body = ArrayUtils.subarray(file, HEADER_BYTES, file.length);
+        if (!Arrays.equals(file, seal(body))) {
             return Optional.empty();
         }
         try {
-            return Optional.ofNullable(JSON.readValue(body, Fields.class))
-                    .filter(fields -> fields.version > 0 && fields.load != null)
-                    .filter(fields -> fields.tables != null && !fields.tables.containsValue(null))
-                    .map(fields -> new LoadVersion(
-                            fields.version,
-                            fields.load,
-                            Instant.ofEpochMilli(fields.publishedMillis),
-                            Optional.ofNullable(fields.key),
-                            fields.tables));
+            return Optional.ofNullable(JSON.readValue(body, type));
         } catch (IOException malformed) {
             return Optional.empty();
         }
