@@ -126,7 +126,13 @@ public final class Store {
     /** A repeat with the same id finds the backup that an earlier attempt has completed, even one that ends meanwhile. */
     public Inventory backUp(Optional<Long> version, Backup backup, String requestId) {
         for (String own : List.of(
-                LoadTransaction.DATA, VersionHistory.VERSIONS, VersionHistory.EXPIRED, LayoutDesignFile.FOLDER, "drafts", "leases", "spool")) {
+                LoadTransaction.DATA,
+                VersionHistory.VERSIONS,
+                VersionHistory.EXPIRED,
+                LayoutDesignFile.FOLDER,
+                "drafts",
+                "leases",
+                "spool")) {
             if ((backup.folder() + "/").startsWith(disk.path(own) + "/")) {
                 throw new CodedException(ErrorCode.BAD_OPTION, "A backup cannot lie among the store's own files.");
             }

@@ -62,7 +62,10 @@ public final class GatewayDaemon implements Daemon {
             byte[] state = new HttpRequests(spec.patience().dividedBy(2), Map.of())
                     .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
             boolean active = new String(state, StandardCharsets.UTF_8).strip().equals("ready");
-            return active ? DaemonHealth.of(DaemonHealth.State.UP, layoutOf(spec, gateway)).leading() : DaemonHealth.UP;
+            return active
+                    ? DaemonHealth.of(DaemonHealth.State.UP, layoutOf(spec, gateway))
+                            .leading()
+                    : DaemonHealth.UP;
         } catch (HttpRequests.Unavailable notReady) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
         }

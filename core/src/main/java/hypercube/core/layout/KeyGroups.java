@@ -84,6 +84,21 @@ public final class KeyGroups implements Serializable {
         return starts.size() - 1 - keys.size();
     }
 
+    /** The group of an ordinary key, or -1 if the shard has no row with it. */
+    int find(long key) {
+        int low = 0;
+        int high = keys.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (keys.get(middle) < key) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < keys.size() && keys.get(low) == key ? low : -1;
+    }
+
     /** For a row with an ordinary key. */
     public int groupOf(int row) {
         return groupsOfRows.runOf(row);

@@ -1,10 +1,12 @@
 package hypercube.core.reduce;
 
+import hypercube.core.layout.KeySeek;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.reduce.ReductionPlan.Relation;
 import hypercube.core.reduce.ReductionResult.Survivors;
 import hypercube.core.reduce.ShardOperation.CountQuorum;
 import hypercube.core.reduce.ShardOperation.Sample;
+import hypercube.core.reduce.ShardOperation.Scan;
 import hypercube.core.reduce.ShardOperation.Settle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses a reduction's passes, one after another, from the counts that the last has left. Its choices cost time when
@@ -52,7 +53,10 @@ final class PassPlanner {
                         .sum();
     }
 
-    /** Samples one of each set of atoms that have the same table and filters, and counts the quorums. */
+    /**
+     * Samples one of each set of atoms that have the same table and filters, and counts the quorums. An atom with a
+     * seek is scanned before that, in the copy where that is cheap.
+     */
     List<ShardOperation> first() {
         Map<List<?>, List<Integer>> alike = new LinkedHashMap<>();
         for (int atom = 0; atom < survivors.length; atom++) {
@@ -61,10 +65,16 @@ final class PassPlanner {
                     .add(atom);
         }
         passes = 1;
-        return lastPass = Stream.<ShardOperation>concat(
-                        alike.values().stream().map(Sample::new),
-                        plan.quorums().stream().map(CountQuorum::new))
-                .toList();
+        List<ShardOperation> pass = new ArrayList<>();
+        for (int atom = 0; atom < survivors.length; atom++) {
+            KeySeek seek = plan.atoms().get(atom).seek();
+            if (seek != null) {
+                pass.add(new Scan(new AtomCopy(atom, seek.copy())));
+            }
+        }
+        alike.values().forEach(atoms -> pass.add(new Sample(atoms)));
+        plan.quorums().forEach(quorum -> pass.add(new CountQuorum(quorum)));
+        return lastPass = pass;
     }
 
     /** Empty when the reduction is done. */

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.layout.KeySeek;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.tile.RangeFilter;
 import java.io.Serializable;
@@ -43,15 +44,27 @@ public record ReductionPlan(
      *
      * @param predicates in the order in which they may be evaluated, after the ranges
      * @param readCopy the copy in which its survivors must be left, or {@link #ANY_COPY}, or {@link #NEVER_READ}
+     * @param seek the only keys at which rows can pass its filters, or null
      */
     public record Relation(
-            int table, long tableRows, List<RangeFilter> ranges, List<RowPredicate> predicates, int readCopy)
+            int table,
+            long tableRows,
+            List<RangeFilter> ranges,
+            List<RowPredicate> predicates,
+            int readCopy,
+            KeySeek seek)
             implements Serializable {
         /** The survivors are left in whichever copy has fewest. */
         public static final int ANY_COPY = -1;
 
         /** The atom is only there to thin others. */
         public static final int NEVER_READ = -2;
+
+        /** Without a seek. */
+        public Relation(
+                int table, long tableRows, List<RangeFilter> ranges, List<RowPredicate> predicates, int readCopy) {
+            this(table, tableRows, ranges, predicates, readCopy, null);
+        }
 
         /** Equal for atoms whose own filters pass the same rows. */
         List<?> selection() {

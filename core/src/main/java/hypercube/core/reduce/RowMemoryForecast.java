@@ -11,6 +11,9 @@ import java.util.Map;
  * counts, so every member has the same figures.
  */
 final class RowMemoryForecast {
+    /** A generous guess, until the first pass has counted a seek's rows. */
+    private static final long ROWS_OF_A_KEY = 4096;
+
     private final ReductionPlan plan;
     private final List<AtomCopy> usedCopies;
     private final long[] filteredRows;
@@ -21,7 +24,11 @@ final class RowMemoryForecast {
         this.plan = plan;
         this.usedCopies = plan.usedCopies().toList();
         this.filteredRows = plan.atoms().stream()
-                .mapToLong(ReductionPlan.Relation::tableRows)
+                .mapToLong(atom -> atom.seek() == null
+                        ? atom.tableRows()
+                        : Math.min(
+                                atom.tableRows(),
+                                ROWS_OF_A_KEY * atom.seek().keys().size()))
                 .toArray();
     }
 

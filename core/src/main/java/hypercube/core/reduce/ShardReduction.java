@@ -1,6 +1,7 @@
 package hypercube.core.reduce;
 
 import hypercube.core.layout.KeyGroups;
+import hypercube.core.layout.KeySeek;
 import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
@@ -132,6 +133,11 @@ final class ShardReduction implements ShardRevision.Host {
                             .sum());
         }
         var first = new AtomCopy(atom, 0);
+        KeySeek seek = plan.atoms().get(atom).seek();
+        if (seek != null) {
+            counts.set(first, Figure.FILTERED_ROWS, live.get(new AtomCopy(atom, seek.copy())).count);
+            return;
+        }
         KeyedShard shard = shard(first);
         int[] covered = coveredRows.apply(first);
         int population = covered == null ? shard.size() : covered.length;
@@ -153,12 +159,15 @@ final class ShardReduction implements ShardRevision.Host {
     private void scan(AtomCopy rows) {
         KeyedShard shard = shard(rows);
         RelationFilter filter = filters.get(rows.atom());
-        int[] covered = coveredRows.apply(rows);
+        KeySeek seek = plan.atoms().get(rows.atom()).seek();
+        int[] possible = seek != null && seek.copy() == rows.copy()
+                ? seek.rows(layout.spec(), layout.shardAt(place), shard.groups())
+                : coveredRows.apply(rows);
         live.put(
                 rows,
-                covered == null
+                possible == null
                         ? LiveRows.ofBitmap(shard.size(), filter.scan(shard, stopIfCancelled))
-                        : liveRows(shard, covered, filter.keep(shard, covered, covered.length)));
+                        : liveRows(shard, possible, filter.keep(shard, possible, possible.length)));
     }
 
     @Override

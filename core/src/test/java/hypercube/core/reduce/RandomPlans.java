@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import static hypercube.core.reduce.RandomLayout.pick;
 
 import hypercube.core.query.Formula;
+import hypercube.core.layout.KeySeek;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
 import hypercube.core.reduce.ReductionPlan.Limits;
@@ -92,6 +93,31 @@ record RandomPlans(Random random, RandomLayout layout) {
                         some(atom.predicates()),
                         Relation.ANY_COPY));
         return new ReductionPlan(atoms.toList(), plan.links(), List.of(), some(plan.bounds()), null, limits(true));
+    }
+
+    /** Half of the atoms get a seek. Some first get a filter on its key, and the seek also has a key that no row has. */
+    ReductionPlan withSeeks(ReductionPlan plan) {
+        var atoms = plan.atoms().stream().map(atom -> random.nextBoolean() ? atom : withSeek(atom));
+        return new ReductionPlan(
+                atoms.toList(), plan.links(), plan.lookups(), plan.bounds(), plan.quorums(), null, plan.limits());
+    }
+
+    private Relation withSeek(Relation atom) {
+        TestTable table = layout.tables().get(atom.table());
+        int copy = random.nextInt(table.copies());
+        var keys = IntStream.range(0, table.rows().size())
+                .mapToObj(row -> table.key(row, copy))
+                .toList();
+        var ranges = new ArrayList<>(atom.ranges());
+        var words = new ArrayList<>(keys.stream().map(TestTable::keyWord).toList());
+        if (!keys.isEmpty() && keys.get(random.nextInt(keys.size())) instanceof Long least && random.nextInt(3) == 0) {
+            long greatest = pick(random, least, Long.MAX_VALUE);
+            ranges.add(new RangeFilter(TestTable.FIRST_KEY + copy, least, greatest));
+            words.removeIf(word -> word < least || word > greatest);
+        }
+        words.add(random.nextLong());
+        return new Relation(
+                atom.table(), atom.tableRows(), ranges, atom.predicates(), atom.readCopy(), new KeySeek(copy, words));
     }
 
     /** The same join with other constants, and perhaps without some of its predicates. */

@@ -53,6 +53,12 @@ class SemiJoinReducerTest {
     }
 
     @Test
+    void soItDoesWhenAtomsAreSoughtByTheirKeys() {
+        keepsEveryRow(0, 40, drawing -> drawing.withSeeks(drawing.draw()));
+        keepsEveryRow(0, 6, drawing -> drawing.withSeeks(LayeredPlans.draw(drawing)));
+    }
+
+    @Test
     void soDoTheCoveringQueriesThatAreChosenForABatch() {
         coversKeepEveryRow(0, 20, RandomPlans::draw);
         coversKeepEveryRow(0, 4, LayeredPlans::draw);
@@ -103,6 +109,8 @@ class SemiJoinReducerTest {
         keepsEveryRow(1000, trials / 10, LayeredPlans::draw);
         keepsEveryRow(1000, trials / 5, plans -> plans.withFurtherKeys(plans.draw()));
         keepsEveryRow(1000, trials / 20, plans -> plans.withFurtherKeys(LayeredPlans.draw(plans)));
+        keepsEveryRow(1000, trials / 5, drawing -> drawing.withSeeks(drawing.draw()));
+        keepsEveryRow(1000, trials / 20, drawing -> drawing.withSeeks(drawing.withFurtherKeys(LayeredPlans.draw(drawing))));
         coversKeepEveryRow(1000, trials / 5, RandomPlans::draw);
         coversKeepEveryRow(1000, trials / 20, LayeredPlans::draw);
     }

@@ -54,7 +54,6 @@ public final class LayoutFollower {
     private final ServerContext server;
     private final RebuildPacing pacing = new RebuildPacing(InstantSource.system());
     private final AtomicBoolean isStarted = new AtomicBoolean();
-    private final AtomicBoolean hasNightEnded = new AtomicBoolean();
     private final Set<SparkSession> operatorsNights = ConcurrentHashMap.newKeySet();
     private final Queue<CompletableFuture<Optional<Status>>> requests = new ConcurrentLinkedQueue<>();
     private volatile Optional<Status> status = Optional.empty();
@@ -118,7 +117,7 @@ public final class LayoutFollower {
         return () -> {
             if (isOperators) {
                 learnFrom(night);
-                hasNightEnded.set(true);
+                pacing.nightEnded(StandingLayout.toleratesAppends(night));
             }
             leave.run();
             operatorsNights.remove(night);
@@ -167,16 +166,14 @@ public final class LayoutFollower {
     private void saveNewDesigns() {
         for (SparkSession night : operatorsNights) {
             StandingLayout.designOf(night, VersionCatalog::publicNameOf)
-                    .filter(chosen -> nightsDesign.filter(known -> known.covers(chosen)).isEmpty())
+                    .filter(chosen ->
+                            nightsDesign.filter(known -> known.covers(chosen)).isEmpty())
                     .ifPresent(chosen -> learnFrom(night));
         }
     }
 
     /** Returns whether the layout has what was the latest version at the call, or there is nothing to lay out. */
     private boolean catchUp(boolean isAsked) {
-        if (hasNightEnded.getAndSet(false)) {
-            pacing.nightEnded();
-        }
         Optional<Target> latest = latestTarget(isAsked);
         if (latest.isEmpty() || latest.get().layout.isEmpty()) {
             status = Optional.empty();
@@ -241,7 +238,10 @@ public final class LayoutFollower {
     private void await(CompletableFuture<Void> building) {
         while (!BackgroundThreads.awaitAtMost(building, BETWEEN_LOOKS)) {
             saveNewDesigns();
-            if (requests.isEmpty() && latestTarget(false).filter(latest -> latest.layout.isUnderWay()).isEmpty()) {
+            if (requests.isEmpty()
+                    && latestTarget(false)
+                            .filter(latest -> latest.layout.isUnderWay())
+                            .isEmpty()) {
                 StandingLayout.stopBuilding(session.sparkContext());
             }
         }
@@ -273,8 +273,12 @@ public final class LayoutFollower {
     private Optional<LogicalPlan> relationOf(String name, LoadVersion version) {
         return Optional.ofNullable(version.tables().get(name))
                 .filter(snapshot -> TableName.parse(name).owner().isEmpty())
-                .filter(snapshot -> store().onDisk(() -> store().snapshots().read(snapshot)).traits().view() == null)
-                .map(snapshot -> String.join(".", VersionCatalog.NAME, TableName.DEFAULT_SCHEMA, QuotingUtils.quoteIdentifier(name)))
+                .filter(snapshot -> store().onDisk(() -> store().snapshots().read(snapshot))
+                                .traits()
+                                .view()
+                        == null)
+                .map(snapshot -> String.join(
+                        ".", VersionCatalog.NAME, TableName.DEFAULT_SCHEMA, QuotingUtils.quoteIdentifier(name)))
                 .map(table -> session.table(table).queryExecution().analyzed());
     }
 

@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import org.apache.commons.lang3.ObjectUtils;
 
-/** Keeps a store that changes all the time from keeping the cluster rebuilding its layout. One thread at a time uses it. */
+/** Keeps a store that changes all the time from keeping the cluster rebuilding its layout. */
 final class RebuildPacing {
     /** Queries read small appends beside the layout meanwhile. */
     static final Duration BETWEEN_APPENDS = Duration.ofHours(1);
@@ -30,17 +30,17 @@ final class RebuildPacing {
         this.clock = clock;
     }
 
-    boolean mayRebuild() {
+    synchronized boolean mayRebuild() {
         return !clock.instant().isBefore(next);
     }
 
     /** Whether a table that has only had a few rows appended is worth rebuilding now. */
-    boolean mayTakeInAppends() {
+    synchronized boolean mayTakeInAppends() {
         return !clock.instant().isBefore(nextForAppends);
     }
 
     /** For a rebuild that ends now, or is stopped. */
-    void rebuilt(Instant start) {
+    synchronized void rebuilt(Instant start) {
         Duration price = ObjectUtils.max(Duration.between(start, clock.instant()), SHORTEST_REBUILD)
                 .multipliedBy(TIME_PER_REBUILD);
         paidUntil = ObjectUtils.max(paidUntil, start).plus(price);
@@ -48,18 +48,27 @@ final class RebuildPacing {
         rest = AFTER_A_FAILURE;
     }
 
-    void tookInAppends() {
+    synchronized void tookInAppends() {
         nextForAppends = clock.instant().plus(BETWEEN_APPENDS);
     }
 
     /** Each failure in a row doubles the pause, up to that between appends. */
-    void failed() {
+    synchronized void failed() {
         next = clock.instant().plus(rest);
         rest = ObjectUtils.min(rest.multipliedBy(2), BETWEEN_APPENDS);
     }
 
-    /** The changes that come after a night are the next night's, and are followed at once. */
-    void nightEnded() {
-        paidUntil = next = nextForAppends = Instant.EPOCH;
+    /**
+     * The changes that come after a night are the next night's, and are followed at once.
+     *
+     * @param toleratesAppends such nights may follow each of a feed's appends, and need none of them taken in
+     */
+    synchronized void nightEnded(boolean toleratesAppends) {
+        paidUntil = next = Instant.EPOCH;
+        if (!toleratesAppends) {
+            nextForAppends = Instant.EPOCH;
+        } else if (mayTakeInAppends()) {
+            tookInAppends();
+        }
     }
 }

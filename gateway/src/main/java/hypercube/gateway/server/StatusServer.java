@@ -42,9 +42,13 @@ final class StatusServer {
             case "/layout" ->
                 page(
                         HTTP_OK,
-                        serverContext.layoutFollower().status()
-                                .map(layout -> "layout of version %d, %d bytes".formatted(layout.version(), layout.bytes()))
-                                .orElse("") + "\n");
+                        serverContext
+                                        .layoutFollower()
+                                        .status()
+                                        .map(layout -> "layout of version %d, %d bytes"
+                                                .formatted(layout.version(), layout.bytes()))
+                                        .orElse("")
+                                + "\n");
             default -> HttpAnswer.empty(HTTP_NOT_FOUND);
         };
         new SmallHttpServer(address, LONGEST_REQUEST, Optional.empty(), pages).start();

@@ -265,7 +265,8 @@ final class SessionBatchEngine implements BatchEngine {
 
     private boolean isOperators() {
         return server.users()
-                .map(users -> users.named(night.user()).filter(User::mayDoAnything).isPresent())
+                .map(users ->
+                        users.named(night.user()).filter(User::mayDoAnything).isPresent())
                 .orElse(true);
     }
 

@@ -31,15 +31,16 @@ class RebuildPacingTest {
     }
 
     @Test
-    void appendsAreTakenInOnceAnHourAndAfterEachNight() {
+    void appendsAreTakenInOnceAnHourAndAfterEachNightThatNeedsThem() {
         assertTrue(pacing.mayTakeInAppends());
         pacing.tookInAppends();
         now = now.plusSeconds(3599);
         assertFalse(pacing.mayTakeInAppends());
         now = now.plusSeconds(1);
         assertTrue(pacing.mayTakeInAppends());
-        pacing.tookInAppends();
-        pacing.nightEnded();
+        pacing.nightEnded(true);
+        assertFalse(pacing.mayTakeInAppends());
+        pacing.nightEnded(false);
         assertTrue(pacing.mayTakeInAppends());
     }
 

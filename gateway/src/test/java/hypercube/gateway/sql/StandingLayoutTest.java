@@ -192,7 +192,8 @@ class StandingLayoutTest {
         var arguments = Map.of(
                 "queries", Json.write(Map.of("q", query)),
                 "out", home.resolve(UUID.randomUUID().toString()).toString());
-        Row answer = SessionFactory.call(session, "CALL night(:queries, :out)", arguments).get(0);
+        Row answer = SessionFactory.call(session, "CALL night(:queries, :out)", arguments)
+                .get(0);
         JsonNode log = Json.read(answer.getString(0), JsonNode.class);
         assertEquals(1, log.get("complete").asInt(), log::toString);
         return log.get("layout_rows").asLong();

@@ -306,6 +306,8 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val generation = buildOn(executors, predecessor.filter(_.canBeInherited), usable, building, isInBackground)
     val taken = usable.map(_._1)
     taken.foreach(unreported.inherit)
+    // A query may be charged for those tables too, so its budget reckons with all.
+    if (taken.isDefined) building.rows = definition.movedRows
     if (isInBackground) generation.takeCost().foreach(unreported.add(_, taken.fold(Set.empty[Int])(_.tables.keySet)))
     generation
   } match {

@@ -220,7 +220,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     nights.exists(batchOf(_).exists(_.latestLayout.contains(layout)))
 
   /** Such queries touch few rows, so building a layout again would be much of their work. For others it soon pays. */
-  private def asksWhatIsNew(joins: Seq[ScanGraph]): Boolean =
+  private[layout] def asksWhatIsNew(joins: Seq[ScanGraph]): Boolean =
     2 * joins.count(_.atoms.exists(_.read.table.columns.exists(RowOrigins.isAskedSince))) >= joins.size
 
   private def findOrDesign(

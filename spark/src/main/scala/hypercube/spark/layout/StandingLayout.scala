@@ -39,7 +39,12 @@ final class StandingLayout(
 
   /** What the layout that has exactly these tables takes, if one is built and whole. */
   def bytes: Optional[java.lang.Long] =
-    cache.all.filter(_.definition.wasDesignedFor(wanted)).flatMap(_.ready).headOption.map(own => Long.box(own.bytes)).toJava
+    cache.all
+      .filter(_.definition.wasDesignedFor(wanted))
+      .flatMap(_.ready)
+      .headOption
+      .map(own => Long.box(own.bytes))
+      .toJava
 
   /** Whether a layout has these tables but for a few appended rows, which queries lay out beside it. */
   def lacksOnlyAppends: Boolean = cache.all.exists(layout => layout.ready.isDefined && hasAllButAppends(layout))
@@ -87,6 +92,12 @@ object StandingLayout {
   /** Until the result is run, no standing layout takes the place of the night's. If it has priority, its own is standing. */
   def attend(night: SparkSession): Runnable = LayoutCache.of(night.sparkContext).attend(night)
 
+  /** Whether the night's queries ask only what is new, and so are content with a layout that lacks a few appended rows. */
+  def toleratesAppends(night: SparkSession): Boolean = {
+    val cache = LayoutCache.of(night.sparkContext)
+    cache.batchOf(night).map(_.plannedJoins).forall(cache.asksWhatIsNew)
+  }
+
   /** Whether the driver has any layout, built or not. */
   def existsIn(context: SparkContext): Boolean = !LayoutCache.of(context).isEmpty
 
@@ -109,9 +120,15 @@ object StandingLayout {
     } yield {
       def column(ordinal: Int) = columnOf(copies.table, ordinal)
       val keys = copies.keys.map { key =>
-        new LayoutDesign.Key(key.columns.map(part => column(part._1)).asJava, definition.keyUses.getOrElse(copies.table -> key, 1))
+        new LayoutDesign.Key(
+          key.columns.map(part => column(part._1)).asJava,
+          definition.keyUses.getOrElse(copies.table -> key, 1))
       }
-      new LayoutDesign.Table(name, copies.columns.map(column).asJava, keys.asJava, copies.orderColumn.map(column).orNull)
+      new LayoutDesign.Table(
+        name,
+        copies.columns.map(column).asJava,
+        keys.asJava,
+        copies.orderColumn.map(column).orNull)
     }
     Option.when(tables.nonEmpty)(new LayoutDesign(tables.distinctBy(_.name).asJava)).toJava
   }

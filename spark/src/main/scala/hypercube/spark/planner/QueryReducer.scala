@@ -14,6 +14,7 @@ import hypercube.spark.layout.{
   AppendedRows,
   BrokenBuildingException,
   ClusterLayout,
+  KeySeeks,
   LayoutCache,
   LayoutDefinition,
   LayoutDesigner,
@@ -223,7 +224,9 @@ private[spark] final class QueryReducer(
         errors,
         cellBytes,
         conf.magnify.rowLimit(gridCost(cluster) * QueryReducer.SingleCellPaths).toDouble,
-        options.mostGatheredRows(opened, planner.keyedScans)
+        // A lookup has no operator that would gain by having its rows in one task.
+        if (OpenedPlan.onlyScans(opened)) planner.atoms.map(_.scan -> 0L).toMap
+        else options.mostGatheredRows(opened, planner.keyedScans)
       )
     val joins = options.placement(errors, new RowSpread(mostRows))
     val reduced = ReducedPlan.of(opened, survivors, placement, joins)
@@ -393,9 +396,11 @@ private[spark] object QueryReducer {
   def mayReduce(session: SparkSession, conf: HypercubeConf, plan: LogicalPlan): Boolean = {
     val cache = LayoutCache.of(session.sparkContext)
     lazy val tables = OpenedPlan.tablesOf(plan).toSet
+    // The scans that the engine plans for itself, as for a layout or a grid, must read their files.
+    def seeks = !PlanInternals.isPlanningAPart && cache.readyForOrBefore(tables).exists(KeySeeks.existIn(plan, _))
     conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
     (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyForOrBefore(tables).isDefined) &&
-    !OpenedPlan.onlyScans(plan) && !isUnderWay(plan) && !PlanInternals.isObserved(plan)
+    (!OpenedPlan.onlyScans(plan) || seeks) && !isUnderWay(plan) && !PlanInternals.isObserved(plan)
   }
 
   /** Whether the plan has been reduced, or has begun to run. */

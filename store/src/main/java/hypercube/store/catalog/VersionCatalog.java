@@ -83,7 +83,8 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
 
     /** Empty unless the table is a store's, and everybody's. */
     public static Optional<String> publicNameOf(Table table) {
-        return table instanceof SnapshotTable stored && TableName.parse(stored.name()).owner().isEmpty()
+        return table instanceof SnapshotTable stored
+                        && TableName.parse(stored.name()).owner().isEmpty()
                 ? Optional.of(stored.name())
                 : Optional.empty();
     }

@@ -2,11 +2,11 @@ package hypercube.spark.layout.reduction
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.layout.LocalLayout
+import hypercube.core.layout.{KeySeek, LocalLayout}
 import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
-import hypercube.spark.layout.{ClusterLayout, KeyStatistics, LayoutDefinition, TableCopies}
+import hypercube.spark.layout.{ClusterLayout, KeySeeks, KeyStatistics, LayoutDefinition, TableCopies}
 import hypercube.spark.logical.{TableKey, TableRead}
 import hypercube.spark.logical.scans.{AtomBound, CopyChoice, Hop, HopLookup, ScanAtom, ScanGraph, TableProbe, UnionHop}
 import hypercube.spark.runtime.codegen.{SessionSettings, WordTypes}
@@ -36,11 +36,20 @@ private[spark] final class ReductionPlanner(
 
   private val lookups = graph.lookups.flatMap(lookupsOf)
 
+  /** By atom. */
+  private lazy val seeks: Seq[Option[KeySeek]] = atoms.map(atom => KeySeeks.of(atom.read, copiesOf(atom.read)))
+
+  /** Those in which the atom can have survivors, if it is read in this copy. */
+  def shardsOf(planned: Int, copy: Int): Seq[Int] =
+    seeks(planned)
+      .filter(_.copy == copy)
+      .fold[Seq[Int]](0 until definition.spec.shards)(_.shards(definition.spec).toSeq)
+
   /** Whether any atom can thin another. */
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
 
-  /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
-  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
+  /** Whether the query gains by reading the layout, where rows are thinned, sought by key or lie in their groups. */
+  def isOfUse: Boolean = hasLinks || seeks.exists(_.isDefined) || atoms.indices.exists(groupedCopy(_).isDefined)
 
   def readsLayout: Boolean = atoms.exists(_.isRead)
 
@@ -119,7 +128,13 @@ private[spark] final class ReductionPlanner(
     val readCopy =
       if (atom.isRead) groupedCopy(planned).getOrElse(ReductionPlan.Relation.ANY_COPY)
       else ReductionPlan.Relation.NEVER_READ
-    new ReductionPlan.Relation(indexOf(read), copies.table.rows, copied(ranges), copied(predicates), readCopy)
+    new ReductionPlan.Relation(
+      indexOf(read),
+      copies.table.rows,
+      copied(ranges),
+      copied(predicates),
+      readCopy,
+      seeks(planned).orNull)
   }
 
   private def linksOf(hops: Seq[Hop]): Seq[Seq[Seq[AtomCopy]]] = {

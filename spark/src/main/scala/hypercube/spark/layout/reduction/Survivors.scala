@@ -79,7 +79,7 @@ private[spark] final class Survivors private[spark] (
   /** All in one partition. */
   private[spark] def gathered(scan: NumberedScan, atom: Int, cell: Option[CellAccount]): SurvivorScan = {
     if (cell.isEmpty) gatheredRows += counts(atom).rows
-    val shards = if (counts(atom).rows == 0) Nil else 0 until assignment.shards
+    val shards = if (counts(atom).rows == 0) Nil else planner.shardsOf(atom, counts(atom).copy)
     val lookup =
       Option.when(cell.isEmpty && shards.nonEmpty && runtime.cluster.canLoseExecutors)(openLookup(scan, atom))
     val reading = SurvivorReading.InOneTask(cell.orElse(lookup.map(_._1)))
@@ -111,7 +111,8 @@ private[spark] final class Survivors private[spark] (
         if (key.contains(None)) UnknownPartitioning(0) else ShardPartitioning(key.flatten, placement)
       scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, wholeKeys), partitioning)
     case None =>
-      val groups = byOwner(counts(atom).rows).map(ShardGroup(_))
+      val possible = planner.shardsOf(atom, counts(atom).copy).toSet
+      val groups = byOwner(counts(atom).rows).map(_.filter(possible)).filter(_.nonEmpty).map(ShardGroup(_))
       scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, groups), UnknownPartitioning(0))
   }
 

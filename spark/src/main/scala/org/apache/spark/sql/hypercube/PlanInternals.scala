@@ -28,7 +28,26 @@ object PlanInternals {
   def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
     val aligned = withAlignedExists(notCollected(part))
     aligned.setAnalyzed()
-    new QueryExecution(session, aligned, refreshPhaseEnabled = false)
+    new PartExecution(session, aligned)
+  }
+
+  /** Whether this thread is planning a part of a query by [[resume]] or [[physical]], and not a user's statement. */
+  def isPlanningAPart: Boolean = planningAPart.get
+
+  private val planningAPart = ThreadLocal.withInitial[Boolean](() => false)
+
+  private class PartExecution(session: SparkSession, part: LogicalPlan)
+      extends QueryExecution(session, part, refreshPhaseEnabled = false) {
+    override def sparkPlan: SparkPlan = asAPart(super.sparkPlan)
+
+    override def executedPlan: SparkPlan = asAPart(super.executedPlan)
+
+    private def asAPart(planning: => SparkPlan): SparkPlan = {
+      val outer = planningAPart.get
+      planningAPart.set(true)
+      try planning
+      finally planningAPart.set(outer)
+    }
   }
 
   /**
@@ -39,7 +58,7 @@ object PlanInternals {
   def physical(session: SparkSession, optimised: LogicalPlan, isCollected: Boolean = false): SparkPlan = {
     val plan = if (isCollected) optimised else notCollected(optimised)
     plan.setAnalyzed()
-    new QueryExecution(session, plan, refreshPhaseEnabled = false) {
+    new PartExecution(session, plan) {
       override def optimizedPlan: LogicalPlan = plan
     }.executedPlan
   }
