@@ -2,8 +2,8 @@ package hypercube.core.reduce;
 
 import static hypercube.core.reduce.RandomLayout.pick;
 
-import hypercube.core.query.Formula;
 import hypercube.core.layout.KeySeek;
+import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
 import hypercube.core.reduce.ReductionPlan.Limits;

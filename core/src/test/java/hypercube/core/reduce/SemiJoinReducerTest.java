@@ -110,7 +110,8 @@ class SemiJoinReducerTest {
         keepsEveryRow(1000, trials / 5, plans -> plans.withFurtherKeys(plans.draw()));
         keepsEveryRow(1000, trials / 20, plans -> plans.withFurtherKeys(LayeredPlans.draw(plans)));
         keepsEveryRow(1000, trials / 5, drawing -> drawing.withSeeks(drawing.draw()));
-        keepsEveryRow(1000, trials / 20, drawing -> drawing.withSeeks(drawing.withFurtherKeys(LayeredPlans.draw(drawing))));
+        keepsEveryRow(
+                1000, trials / 20, drawing -> drawing.withSeeks(drawing.withFurtherKeys(LayeredPlans.draw(drawing))));
         coversKeepEveryRow(1000, trials / 5, RandomPlans::draw);
         coversKeepEveryRow(1000, trials / 20, LayeredPlans::draw);
     }
