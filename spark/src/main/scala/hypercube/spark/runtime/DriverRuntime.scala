@@ -24,6 +24,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private val layoutBytes = new ConcurrentHashMap[Int, (Any, Map[String, Long])]().asScala
   private val peers = new PeerDirectory(this)
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
+  private val calls: ExecutorCalls = new ExecutorCalls(SparkEnv.get, rpc, peers)
 
   val wideJobs: WideJobs = new WideJobs(this)
   val scheduling = new SchedulerHost(this)
@@ -108,11 +109,20 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   def isSlow(executor: String): Boolean = slowExecutors.has(executor)
 
+  /** Each executor starts its commands once, and in the order in which they were given, by whichever of these methods. */
   def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
-    rpc.ask(executor, MessageSerializer.write(command))
+    calls.ask(command, Map(executor -> Array.emptyByteArray))(executor)
+
+  /** Sends the command down the executors' tree, with a part for each, and returns their future answers. */
+  def askEach[P](command: ExecutorCommand.WithPart[P], parts: Map[String, P]): Map[String, Future[Array[Byte]]] =
+    calls.ask(command, parts.transform((_, part) => MessageSerializer.write(part)))
+
+  /** The same, where all get the same. */
+  def askSame(command: ExecutorCommand, executors: Iterable[String]): Map[String, Future[Array[Byte]]] =
+    calls.ask(command, executors.map(_ -> Array.emptyByteArray).toMap)
 
   /** Whether any executor is still working on a command, as it does in a pass. */
-  def awaitsExecutors: Boolean = rpc.awaits(scheduler.executors)
+  def awaitsExecutors: Boolean = calls.awaits(scheduler.executors)
 
   /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
   def ping(): Unit = {
@@ -123,10 +133,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   /** Sends the command to every executor, and returns the future answers. */
   def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = tell(executorMemory.keySet, command)
 
-  def tell(executors: => Set[String], command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
-    val bytes = MessageSerializer.write(command)
-    if (context.isStopped) Nil else executors.toSeq.map(rpc.ask(_, bytes))
-  }
+  def tell(executors: => Set[String], command: ExecutorCommand): Seq[Future[Array[Byte]]] =
+    if (context.isStopped) Nil else askSame(command, executors).values.toSeq
 
   /** Sends the command to every executor, and returns the answers that come within the timeout. */
   def askAll(command: ExecutorCommand, timeout: FiniteDuration): Seq[Array[Byte]] = {

@@ -48,6 +48,10 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
       .ask(peer, generation, isRequest = false, message)
       .thenApply(bytes => MessageReceipt.values()(bytes(0).toInt))
 
+  /** Has the peer's `CallRelay` serve a request. */
+  def passOn(peer: PeerAddress, request: Array[Byte]): CompletableFuture[Array[Byte]] =
+    endpoint.ask(peer, ExecutorPeers.DriversCall, isRequest = true, request)
+
   /** For a while after a peer has left a request unanswered, the next of that kind fails at once. */
   def ask(peer: PeerAddress, request: PeerRequest): CompletableFuture[PeerAnswer] =
     if (silent.get((peer, request.getClass)).exists(_.hasTimeLeft())) {
@@ -76,7 +80,8 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
   private def answer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] = {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
     Future.delegate {
-      if (isRequest) serve(MessageSerializer.read[PeerRequest](message))
+      if (generation == ExecutorPeers.DriversCall) runtime.relay.serve(message).asScala
+      else if (isRequest) serve(MessageSerializer.read[PeerRequest](message))
       else
         runtime.layouts
           .member(generation)
@@ -98,5 +103,6 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
 
 private[runtime] object ExecutorPeers {
   private val NoLayout = -1
+  private val DriversCall: Int = -2
   private val Avoidance = 1.minute
 }

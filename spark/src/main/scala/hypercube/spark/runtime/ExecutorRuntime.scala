@@ -1,11 +1,13 @@
 package hypercube.spark.runtime
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, ThreadFactory}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ExecutorService, Executors, ThreadFactory}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 
+import hypercube.core.exchange.{CallInbox, CallRelay}
 import hypercube.core.shuffle.{MemoryBudget, SharedBudget}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.grid.{
@@ -65,8 +67,15 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val tileRelay = new TileRelay(this)
   private val lanes: Lanes = new Lanes(cores, (job, result) => ask[Any](job, DriverRequest.LaneFailed(result)))
 
+  private val commandThread: ExecutorService = Executors.newSingleThreadExecutor(daemons("commands"))
+  private val inbox: CallInbox = new CallInbox(
+    commandThread,
+    (command, part) => handle(MessageSerializer.read[ExecutorCommand](command), part).asJava.toCompletableFuture)
+  private[runtime] val relay: CallRelay =
+    new CallRelay(inbox, ExecutorCalls.timer, (address, request) => peers.passOn(ExecutorCalls.read(address), request))
+
   /** It takes commands as soon as it exists, so it comes last. */
-  private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
+  private val rpc = new RpcEndpoints.Executor(env, inbox.id, relay.serve(_).asScala)
 
   /** Runs a pass over one split, in a task that can scan it. */
   def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
@@ -97,11 +106,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     }
 
   /** Rounds are looked up as their commands arrive, so that a pass which is still queued cannot outlive a drop. */
-  private def handle(command: ExecutorCommand): Future[Array[Byte]] = command match {
-    case ExecutorCommand.RunPass(id, scanTask, splits) =>
+  private def handle(command: ExecutorCommand, part: Array[Byte]): Future[Array[Byte]] = command match {
+    case pass @ ExecutorCommand.RunPass(id, scanTask) =>
+      val splits = pass.read(part)
       passes.incrementAndGet()
       runCached(round(id), scanTask, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
-    case ExecutorCommand.RunLanes(job, own) => lanes.run(job, own)
+    case run: ExecutorCommand.RunLanes => lanes.run(run.job, run.read(part))
     case ExecutorCommand.StopLanes(job) =>
       Future { lanes.stop(job); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.Evict(cacheIds) =>
@@ -116,8 +126,8 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.Measure =>
       def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos, lanes.runningByQuery)
       Future(MessageSerializer.write(reading))(waitingThreads)
-    case ExecutorCommand.HoldToShares(coresByQuery, all) =>
-      HeldTasks.throttle.hold(coresByQuery.transform((_, share) => Double.box(share)).asJava, all)
+    case hold: ExecutorCommand.HoldToShares =>
+      HeldTasks.throttle.hold(hold.read(part).transform((_, share) => Double.box(share)).asJava, hold.cores)
       lanes.startWhatFits()
       Future.successful(Array.emptyByteArray)
   }
@@ -163,7 +173,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     lanes.close()
     layouts.close()
     peers.close()
-    Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
+    Seq(commandThread, passThreads, waitingThreads).foreach(_.shutdownNow())
   }
 }
 

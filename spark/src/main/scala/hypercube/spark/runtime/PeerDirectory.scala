@@ -13,18 +13,26 @@ import org.apache.spark.sql.hypercube.PeerAddress
  * so that every round and layout relays over the same grid, and the same connections.
  */
 private[runtime] final class PeerDirectory(runtime: DriverRuntime) {
-  private val known = new ConcurrentHashMap[String, CompletableFuture[Option[PeerAddress]]]
+  private val asked = new ConcurrentHashMap[String, CompletableFuture[Option[PeerAddress]]]
 
   /** One that is slow to open its port is left out this time. */
   def list(): Future[Vector[PeerAddress]] = {
-    val executors = runtime.executorMemory.keySet
-    known.keySet.retainAll(executors.asJava)
-    val addresses = executors.toVector.sorted.map(known.computeIfAbsent(_, ask(_)))
+    val addresses = askAll().map(_._2)
     CompletableFuture
       .allOf(addresses: _*)
       .completeOnTimeout(null, PeerDirectory.PatienceSeconds, TimeUnit.SECONDS)
       .thenApply[Vector[PeerAddress]](_ => addresses.flatMap(_.getNow(None)))
       .asScala
+  }
+
+  /** Every executor, with its address if that has come by now. */
+  def known: Seq[(String, Option[PeerAddress])] =
+    askAll().map { case (executor, address) => executor -> address.getNow(None) }
+
+  private def askAll(): Vector[(String, CompletableFuture[Option[PeerAddress]])] = {
+    val executors = runtime.executorMemory.keySet
+    asked.keySet.retainAll(executors.asJava)
+    executors.toVector.sorted.map(executor => executor -> asked.computeIfAbsent(executor, ask(_)))
   }
 
   private def ask(executor: String): CompletableFuture[Option[PeerAddress]] =

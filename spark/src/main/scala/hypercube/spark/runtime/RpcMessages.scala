@@ -143,11 +143,16 @@ sealed trait ExecutorCommand extends Serializable
 
 object ExecutorCommand {
 
-  /** Runs a serialised [[ScanTaskDescriptor]] over those of the splits that are in memory. Answered with [[PassResult]]. */
-  final case class RunPass(round: Int, scanTask: Array[Byte], splits: Array[Int]) extends ExecutorCommand
+  /** Comes with a part that differs from executor to executor, and so is sent by [[DriverRuntime.askEach]]. */
+  sealed trait WithPart[P] extends ExecutorCommand {
+    final def read(part: Array[Byte]): P = MessageSerializer.read[P](part)
+  }
+
+  /** Runs a serialised [[ScanTaskDescriptor]] over those of its splits that are in memory. Answered with [[PassResult]]. */
+  final case class RunPass(round: Int, scanTask: Array[Byte]) extends WithPart[Array[Int]]
 
   /** Answered with [[hypercube.spark.runtime.wide.LaneResults]]. */
-  final case class RunLanes(job: WideJobSpec, own: Seq[LaneAssignment]) extends ExecutorCommand
+  final case class RunLanes(job: WideJobSpec) extends WithPart[Seq[LaneAssignment]]
   final case class StopLanes(job: Int) extends ExecutorCommand
   final case class Evict(cacheIds: Seq[Int]) extends ExecutorCommand
 
@@ -165,8 +170,8 @@ object ExecutorCommand {
   /** Answered with an [[ExecutorReading]]. */
   case object Measure extends ExecutorCommand
 
-  /** These queries, and no others, get only so many of the executor's `cores` while others want them. */
-  final case class HoldToShares(coresByQuery: Map[String, Double], cores: Int) extends ExecutorCommand
+  /** The queries in the part, and no others, get only so many of the executor's `cores` while others want them. */
+  final case class HoldToShares(cores: Int) extends WithPart[Map[String, Double]]
 }
 
 /** @param cpuNanos all that the executor's process has used until its clock showed `nanoTime` */

@@ -80,10 +80,10 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
       (executor, count) <- byExecutor
     } yield (executor, query, tasks.get(query).flatMap(_.get(executor)).getOrElse(0), cores * count / all)
     val byExecutor = parts.groupBy(_._1)
-    for (executor <- runtime.executorMemory.keys) {
-      val own = byExecutor.getOrElse(executor, Nil).map { case (_, query, _, cores) => query -> cores }.toMap
-      runtime.ask(executor, ExecutorCommand.HoldToShares(own, holds.coresEach))
+    val held = runtime.executorMemory.transform { (executor, _) =>
+      byExecutor.getOrElse(executor, Nil).map { case (_, query, _, cores) => query -> cores }.toMap
     }
+    runtime.askEach(ExecutorCommand.HoldToShares(holds.coresEach), held)
     val lent = byExecutor.transform { (_, own) =>
       own.map { case (_, _, count, cores) => (count - cores).max(0) }.sum.round.toInt
     }

@@ -3,7 +3,7 @@ package hypercube.spark.exec.grid
 import java.util.concurrent.{ConcurrentHashMap, LinkedBlockingQueue, TimeUnit}
 
 import scala.collection.{concurrent, mutable}
-import scala.concurrent.ExecutionContext
+import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -133,9 +133,8 @@ private[grid] final class InputPassRunner(
         val source = wanted.sourceOf(split)
         opened(source).locations.get(split - sourceScans(source).firstSplit).filterNot(runtime.slowExecutors.has)
       }
-      await(byHolder.collect { case (Some(holder), splits) =>
-        holder -> ExecutorCommand.RunPass(round, bytes, splits)
-      })(accept)
+      val held = byHolder.collect { case (Some(holder), splits) => holder -> splits }
+      await(runtime.askEach(ExecutorCommand.RunPass(round, bytes), held))(accept)
     }
     askHolders()
     for (splits <- jobsOf(missing.toSeq, wanted)) {
@@ -164,16 +163,16 @@ private[grid] final class InputPassRunner(
   }
 
   /** Returns when each executor has answered, died, or fallen far behind the rest. */
-  private def await(commands: Map[String, ExecutorCommand])(accept: Array[Byte] => Unit): Unit = {
+  private def await(answers: Map[String, Future[Array[Byte]]])(accept: Array[Byte] => Unit): Unit = {
     val replies = new LinkedBlockingQueue[(String, Try[Array[Byte]])]
-    val awaited = mutable.Set.from(commands.keys)
+    val awaited = mutable.Set.from(answers.keys)
     val start = Deadline.now
     var overdue: Option[Deadline] = None
-    for ((holder, command) <- commands) {
-      runtime.ask(holder, command).onComplete(reply => replies.put(holder -> reply))(ExecutionContext.parasitic)
+    for ((holder, answer) <- answers) {
+      answer.onComplete(reply => replies.put(holder -> reply))(ExecutionContext.parasitic)
     }
     while (awaited.nonEmpty) {
-      if (overdue.isEmpty && 4 * awaited.size <= commands.size)
+      if (overdue.isEmpty && 4 * awaited.size <= answers.size)
         overdue = Some(start + SlowExecutorTracker.timeout(Deadline.now - start))
       Option(replies.poll(InputPassRunner.PollMillis, TimeUnit.MILLISECONDS)) match {
         case Some((holder, reply)) => if (awaited.remove(holder)) reply.foreach(accept)

@@ -43,10 +43,11 @@ private final class WideJob(
     runtime.open(spec.id, this)
     divided.begin(() => awaited.nonEmpty)
     divided.leaveToSpark(divided.partitions.indices.filterNot(open.contains))
-    for ((executor, own) <- byExecutor) {
-      Try(runtime.ask(executor, ExecutorCommand.RunLanes(spec, own)))
-        .fold(_ => giveUp(executor), _.onComplete(_.fold(_ => giveUp(executor), receive(executor, _)))(WideJob.replies))
-    }
+    Try(runtime.askEach(ExecutorCommand.RunLanes(spec), byExecutor)).fold(
+      _ => byExecutor.keys.foreach(giveUp),
+      _.foreachEntry { (executor, answer) =>
+        answer.onComplete(_.fold(_ => giveUp(executor), receive(executor, _)))(WideJob.replies)
+      })
     // Only now, so that no executor is told to stop before it has been told to run.
     job.outcome.failed.foreach(_ => stop(awaited.keySet.toSet))(WideJob.replies)
     watch()

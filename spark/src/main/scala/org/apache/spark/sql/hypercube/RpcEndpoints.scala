@@ -5,7 +5,9 @@ import java.util.concurrent.ConcurrentHashMap
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 
+import hypercube.core.exchange.Callee
 import org.apache.spark.SparkEnv
 import org.apache.spark.rpc._
 import org.apache.spark.util.RpcUtils
@@ -23,8 +25,7 @@ object RpcEndpoints {
   private case object Ping
 
   final class Driver(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
-    private val mailboxes = new ConcurrentHashMap[String, (RpcEndpointRef, Long)]
-    private val unanswered = new ConcurrentHashMap[Future[_], String]
+    private val mailboxes = new ConcurrentHashMap[String, (Callee, Long)]
 
     private val endpoint = env.rpcEnv.setupEndpoint(
       Name,
@@ -34,8 +35,9 @@ object RpcEndpoints {
         override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
           case request: Array[Byte] =>
             answer(request).onComplete(_.fold(context.sendFailure, context.reply))(ExecutionContext.parasitic)
-          case (executor: String, mailbox: RpcEndpointRef, memoryBytes: Long) =>
-            mailboxes.put(executor, (mailbox, memoryBytes))
+          case (executor: String, mailbox: RpcEndpointRef, inbox: Long, memoryBytes: Long) =>
+            val callee = new Callee(inbox, mailbox.ask[Array[Byte]](_, Unhurried).asJava.toCompletableFuture)
+            mailboxes.put(executor, (callee, memoryBytes))
             context.reply(true)
           case Ping => context.reply(true)
         }
@@ -48,23 +50,13 @@ object RpcEndpoints {
       mailboxes.asScala.view.mapValues(_._2).toMap
     }
 
-    def ask(executor: String, request: Array[Byte]): Future[Array[Byte]] = Option(mailboxes.get(executor)) match {
-      case Some((mailbox, _)) =>
-        val reply = mailbox.ask[Array[Byte]](request, Unhurried)
-        unanswered.put(reply, executor)
-        reply.onComplete(_ => unanswered.remove(reply))(ExecutionContext.parasitic)
-        reply
-      case None => Future.failed(new IllegalStateException(s"Executor $executor is gone"))
-    }
-
-    /** Whether any of the executors has yet to answer a request. */
-    def awaits(executors: Set[String]): Boolean = unanswered.values.asScala.exists(executors)
+    def callee(executor: String): Option[Callee] = Option(mailboxes.get(executor)).map(_._1)
 
     def ping(): Unit = endpoint.askSync[Boolean](Ping, Unhurried)
   }
 
-  /** Calls `answer` for one message after another, in the order in which they were sent. */
-  final class Executor(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
+  /** @param inbox the id of the executor's `CallInbox` */
+  final class Executor(env: SparkEnv, inbox: Long, answer: Array[Byte] => Future[Array[Byte]]) {
     private val driver = RpcUtils.makeDriverRef(Name, env.conf, env.rpcEnv)
     private val mailbox = env.rpcEnv.setupEndpoint(
       s"$Name-${System.nanoTime}",
@@ -76,7 +68,7 @@ object RpcEndpoints {
         }
       }
     )
-    driver.askSync[Boolean]((env.executorId, mailbox, ExecutorStorage.poolBytes(env)))
+    driver.askSync[Boolean]((env.executorId, mailbox, inbox, ExecutorStorage.poolBytes(env)))
 
     def ask(request: Array[Byte]): Array[Byte] = driver.askSync[Array[Byte]](request)
   }
