@@ -22,6 +22,7 @@ import hypercube.spark.query.{
 }
 import hypercube.spark.runtime.{DriverLivenessProbes, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScopes, ScopeHandle, SessionLocal}
+import hypercube.spark.runtime.wide.WideJobStatus
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
@@ -80,6 +81,9 @@ object Hypercube {
 
   /** All the tasks that Spark's scheduler has launched in this driver, for whichever session. */
   def tasksLaunched(context: SparkContext): Long = DriverRuntime.of(context).wideJobs.sparkTasks
+
+  /** The jobs that run in lanes, and the latest that did. Spark's listeners hear of none of them. */
+  def wideJobs(context: SparkContext): java.util.List[WideJobStatus] = DriverRuntime.of(context).laneProgress.jobs
 
   /**
    * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the

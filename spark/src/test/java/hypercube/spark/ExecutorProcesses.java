@@ -1,11 +1,13 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.spark.runtime.DriverRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
@@ -34,13 +36,32 @@ public record ExecutorProcesses(SparkSession cluster) {
 
     /** Returns whether it was alive, once it is dead. */
     public boolean kill(String id) {
-        var found = ProcessHandle.current()
-                .children()
-                .filter(child -> commandOf(child).contains("--executor-id " + id + " "))
-                .toList();
+        var found = processesOf(id);
         found.forEach(ProcessHandle::destroyForcibly);
         found.forEach(process -> process.onExit().join());
         return !found.isEmpty();
+    }
+
+    /** Closing the result lets it run again. */
+    AutoCloseable freeze(String id) throws Exception {
+        signal("-STOP", id);
+        return () -> signal("-CONT", id);
+    }
+
+    private static void signal(String name, String id) throws Exception {
+        long pid = processesOf(id).get(0).pid();
+        assertEquals(
+                0,
+                new ProcessBuilder("sh", "-c", "kill " + name + " " + pid)
+                        .start()
+                        .waitFor());
+    }
+
+    private static List<ProcessHandle> processesOf(String id) {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> commandOf(child).contains("--executor-id " + id + " "))
+                .toList();
     }
 
     /** {@link ProcessHandle.Info} cuts a command short that is as long as an executor's. */

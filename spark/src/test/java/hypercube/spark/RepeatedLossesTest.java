@@ -24,6 +24,7 @@ import hypercube.spark.runtime.RequestHandler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ref.Reference;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,7 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.executor.CommitDeniedException;
+import org.apache.spark.executor.Executor;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.Lineage;
@@ -42,6 +44,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
 import scala.Option;
 import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Map$;
@@ -322,6 +325,38 @@ class RepeatedLossesTest {
             BatchLayouts.lose(spark);
 
             assertEquals(expected, readers.count());
+        }
+    }
+
+    /** Spark's slots are free here, so a task would be let wait. But the stage may need every lane. */
+    @Test
+    void aLaneGivesWayToALostStage(@TempDir Path signals) throws Exception {
+        spark.conf().set("spark.hypercube.eager", true);
+        var gate = new Tripwire(signals, Executor.class, Tripwire.Effect.WAIT).defineIn(spark);
+        var sql = "SELECT a.id, b.id FROM (SELECT * FROM t ORDER BY tripwire(id) LIMIT 20) a JOIN t b ON b.src = a.dst";
+        gate.release();
+        Hypercube.expect(spark.sql(sql));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var joined = spark.sql(sql);
+            joined.collect();
+            var survivors = find(SurvivorRdd.class, joined.queryExecution().toRdd());
+            var service = survivors.service();
+            var asALane = new DriverRequest.AwaitSurvivors(Long.MAX_VALUE);
+            gate.reset();
+            try {
+                spark.sparkContext()
+                        .unpersistRDD(ReplicatedRdd.under(survivors).head().id(), true);
+                BatchLayouts.lose(spark);
+                Eventually.holds(
+                        "the stage is being computed",
+                        () -> service.locationOf(0).isEmpty() && gate.wasReached());
+                assertEquals(false, service.answer(asALane));
+            } finally {
+                gate.release();
+            }
+            Eventually.holds("they are found", () -> service.locationOf(0).isDefined());
+            assertEquals(true, service.answer(asALane));
         }
     }
 

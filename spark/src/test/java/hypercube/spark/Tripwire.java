@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -31,10 +32,14 @@ record Tripwire(String folder, String caller, Effect effect) implements Runnable
 
     /** As the SQL function {@code tripwire}, which gives back its argument. */
     Tripwire defineIn(SparkSession spark) {
+        return defineIn(spark, "tripwire");
+    }
+
+    Tripwire defineIn(SparkSession spark, String name) {
         spark.sessionState()
                 .functionRegistry()
                 .createOrReplaceTempFunction(
-                        "tripwire", arguments -> new TripwireExpression(arguments.head(), this), "built-in");
+                        name, arguments -> new TripwireExpression(arguments.head(), this), "built-in");
         return this;
     }
 
@@ -44,6 +49,12 @@ record Tripwire(String folder, String caller, Effect effect) implements Runnable
 
     void release() {
         create("released");
+    }
+
+    /** As if nobody had come, and it had not been released. */
+    void reset() throws IOException {
+        Files.deleteIfExists(Path.of(folder, "reached"));
+        Files.deleteIfExists(Path.of(folder, "released"));
     }
 
     @Override

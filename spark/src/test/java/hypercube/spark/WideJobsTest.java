@@ -6,14 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.ExecutorCommand;
 import hypercube.spark.runtime.wide.Lanes;
+import hypercube.spark.runtime.wide.WideJobStatus;
 import hypercube.spark.runtime.wide.WideJobs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import scala.concurrent.Future;
 
 /** A job over a layout runs in the executors' lanes, and what they do not finish in Spark's tasks. */
 @Tag("slow")
@@ -30,6 +36,10 @@ class WideJobsTest {
     private static final int EXECUTORS = 3;
     private static final String TOTALS = "SELECT src, sum(%s) FROM hops WHERE day < 6 GROUP BY src";
     private static final String TRIPPED = TOTALS.formatted("tripwire(id)");
+
+    /** Takes what the first partition makes of a total, and what the others do. */
+    private static final String BY_PARTITION =
+            "SELECT src, if(spark_partition_id() = 0, %s, %s) FROM (" + TOTALS.formatted("id") + ") AS t(src, total)";
 
     private static SparkSession cluster;
 
@@ -82,17 +92,90 @@ class WideJobsTest {
     }
 
     @Test
-    void aLostExecutorCostsOnlyItsOwnPartitions() throws Exception {
+    void aLostExecutorsPartitionsAreLaunchedInLanesAgain() throws Exception {
         var before = executors.ids();
         var crash = new Tripwire(signals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark);
-        long tasks = sparkTasks(), lanes = finishedLanes();
+        long lanes = finishedLanes();
 
         var outcome = inLanes(TRIPPED);
         assertTrue(crash.wasReached());
         Eventually.holds("an executor has died", () -> !executors.ids().containsAll(before));
         outcome.assertAnswer(expected);
-        assertTrue(sparkTasks() > tasks, "Spark made up for nothing");
-        assertTrue(finishedLanes() > lanes, "The other executors' results were thrown away");
+        assertEquals(lastJob().partitions(), finishedLanes() - lanes);
+    }
+
+    /** Else a partition that kills its executor could go on to kill them all. */
+    @Test
+    void aPartitionThatIsLostAgainIsLeftToSpark(@TempDir Path moreSignals) throws Exception {
+        var first = new Tripwire(signals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var second = new Tripwire(moreSignals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark, "second");
+        long lanes = finishedLanes();
+
+        inLanes(BY_PARTITION.formatted("second(tripwire(total))", "total")).assertAnswer(expected);
+        assertTrue(first.wasReached() && second.wasReached());
+        assertTrue(finishedLanes() - lanes < lastJob().partitions());
+    }
+
+    @Test
+    void aJobThatWasPlannedBeforeALossRunsInLanesAfterIt() throws Exception {
+        try (var query = Hypercube.scope(spark)) {
+            var rows = spark.sql(TOTALS.formatted("id")).queryExecution().toRdd();
+            assertTrue(executors.kill(Collections.min(executors.ids())));
+            long lanes = finishedLanes();
+
+            assertEquals(expected.sorted().size(), (long) WideJobs.allowing(spark.sparkContext(), rows::count));
+            assertEquals(rows.getNumPartitions(), finishedLanes() - lanes);
+        }
+    }
+
+    /** Each executor is the root of one of the calls. */
+    @Test
+    void aFrozenRelayHoldsUpNoOtherExecutorAndItsLanesCountOnce() throws Exception {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        long tasks = sparkTasks(), lanes = finishedLanes();
+        var query = CompletableFuture.supplyAsync(() -> inLanes(TRIPPED), work -> new Thread(work).start());
+        try {
+            Eventually.holds("a lane has begun", gate::wasReached);
+            Eventually.holds("all relay", () -> runtime().executorsInTree().size() == EXECUTORS);
+            String frozen = Collections.min(executors.ids());
+            try (var thaw = executors.freeze(frozen)) {
+                var calls = Stream.generate(() -> runtime().tellAll(ExecutorCommand.Listen$.MODULE$))
+                        .limit(EXECUTORS)
+                        .toList();
+                Eventually.holds(
+                        "the others answer",
+                        () -> calls.stream().allMatch(answers -> answers.count(Future::isCompleted) == EXECUTORS - 1));
+                Eventually.holds(
+                        "it is left out", () -> !runtime().executorsInTree().contains(frozen));
+            }
+        } finally {
+            gate.release();
+        }
+        query.get().assertAnswer(expected);
+        assertEquals(lastJob().partitions(), finishedLanes() - lanes);
+        assertEquals(tasks, sparkTasks());
+    }
+
+    @Test
+    void lanesAreSeenWhileTheirJobRuns() throws Exception {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        var query = CompletableFuture.supplyAsync(
+                () -> inGroup("seen", () -> inLanes(BY_PARTITION.formatted("total", "tripwire(total)"))),
+                work -> new Thread(work).start());
+        try {
+            Eventually.holds("one lane has ended and the others run", () -> {
+                runtime().scheduling().measure();
+                var job = gate.wasReached() ? lastJob() : null;
+                return job != null && job.finishedLanes() == 1 && job.runningLanes() == job.partitions() - 1;
+            });
+            assertEquals("seen", lastJob().group());
+            assertFalse(lastJob().hasEnded());
+        } finally {
+            gate.release();
+        }
+        query.get().assertAnswer(expected);
+        Eventually.holds("it has ended", () -> lastJob().hasEnded());
+        assertEquals(lastJob().partitions(), lastJob().finishedLanes());
     }
 
     @Test
@@ -139,6 +222,10 @@ class WideJobsTest {
 
     private Outcome inLanes(String sql) {
         return WideJobs.allowing(spark.sparkContext(), () -> Outcome.of(spark, sql));
+    }
+
+    private WideJobStatus lastJob() {
+        return Collections.max(Hypercube.wideJobs(spark.sparkContext()), Comparator.comparing(WideJobStatus::id));
     }
 
     private long sparkTasks() {

@@ -61,7 +61,9 @@ public final class CallInbox {
             release(part.number());
         }
         startInOrder();
-        return call != null ? call.answer : CompletableFuture.failedFuture(new IllegalStateException("The call is over"));
+        return call != null
+                ? call.answer
+                : CompletableFuture.failedFuture(new IllegalStateException("The call is over"));
     }
 
     synchronized int keptCalls() {

@@ -48,7 +48,10 @@ public final class CallRelay {
 
     private CompletableFuture<byte[]> passOn(CallRequest request) {
         return new CallStatus(request.branch().callee(), State.SILENT)
-                .unless(() -> send.apply(request.branch().address(), request.toBytes()), request.patienceMillis(), timer);
+                .unless(
+                        () -> send.apply(request.branch().address(), request.toBytes()),
+                        request.patienceMillis(),
+                        timer);
     }
 
     private CompletableFuture<byte[]> take(CallRequest request, CallRequest.Part part) {

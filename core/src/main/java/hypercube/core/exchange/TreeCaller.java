@@ -121,8 +121,8 @@ public final class TreeCaller {
 
         private void hear(Map<Long, CallStatus> statuses, List<Question> questions, int waitMillis) {
             all.stream()
-                    .filter(member ->
-                            statuses.containsKey(member.id()) && statuses.get(member.id()).state() == State.SILENT)
+                    .filter(member -> statuses.containsKey(member.id())
+                            && statuses.get(member.id()).state() == State.SILENT)
                     .forEach(silent -> silent.exclude(timer));
             List<Question> again = new ArrayList<>();
             for (Question question : questions) {

@@ -83,7 +83,8 @@ class TreeCallerTest {
             long thaw = clock.nowMillis + 4000;
             int struck = frozen, first = 23 * frozen;
             delayMillis = (from, to) -> to == struck ? (int) Math.max(1, thaw - clock.nowMillis) : 1;
-            var calls = IntStream.range(first, first + 23).mapToObj(this::callAll).toList();
+            var calls =
+                    IntStream.range(first, first + 23).mapToObj(this::callAll).toList();
             clock.runFor(2500);
             IntStream.range(0, 23).forEach(call -> assertAnswered(first + call, calls.get(call), Set.of(struck)));
             clock.runFor(30_000);
@@ -163,7 +164,9 @@ class TreeCallerTest {
         executors.get(3).answerBytes = -1;
         var answers = callAll(0);
         clock.runFor(20);
-        var failure = assertThrows(CompletionException.class, () -> answers.remove(executors.get(3).callee).getNow(null));
+        var failure = assertThrows(
+                CompletionException.class,
+                () -> answers.remove(executors.get(3).callee).getNow(null));
         assertEquals(NegativeArraySizeException.class, failure.getCause().getClass());
         answers.values().forEach(answer -> assertEquals(CallRelay.MOST_RELAYED_BYTES + 1, answer.getNow(null).length));
         assertTrue(largestBetweenPeers < 1000, largestBetweenPeers + " bytes");
@@ -201,7 +204,11 @@ class TreeCallerTest {
 
     private void assertEachRan(int calls, Set<Integer> except) {
         for (Executor one : executors) {
-            assertEquals(IntStream.range(0, except.contains(one.self) ? 0 : calls).boxed().toList(), one.ran);
+            assertEquals(
+                    IntStream.range(0, except.contains(one.self) ? 0 : calls)
+                            .boxed()
+                            .toList(),
+                    one.ran);
         }
     }
 
@@ -216,18 +223,20 @@ class TreeCallerTest {
             clock.after(1, () -> reply.completeExceptionally(new IOException("Refused")));
             return reply;
         }
-        clock.after(delayMillis.applyAsInt(from, to), () -> executors.get(to).serve(request).whenComplete((bytes, failure) -> {
-            if (from != DRIVER && failure == null) {
-                largestBetweenPeers = Math.max(largestBetweenPeers, bytes.length);
-            }
-            clock.after(delayMillis.applyAsInt(to, from), () -> {
-                if (failure == null) {
-                    reply.complete(bytes);
-                } else {
-                    reply.completeExceptionally(failure);
-                }
-            });
-        }));
+        clock.after(
+                delayMillis.applyAsInt(from, to),
+                () -> executors.get(to).serve(request).whenComplete((bytes, failure) -> {
+                    if (from != DRIVER && failure == null) {
+                        largestBetweenPeers = Math.max(largestBetweenPeers, bytes.length);
+                    }
+                    clock.after(delayMillis.applyAsInt(to, from), () -> {
+                        if (failure == null) {
+                            reply.complete(bytes);
+                        } else {
+                            reply.completeExceptionally(failure);
+                        }
+                    });
+                }));
         return reply;
     }
 
@@ -248,7 +257,10 @@ class TreeCallerTest {
         }
 
         CompletableFuture<byte[]> serve(byte[] request) {
-            CallRequest.read(request).branch().part().filter(part -> part.own().isPresent() && !seen.add(part.number()))
+            CallRequest.read(request)
+                    .branch()
+                    .part()
+                    .filter(part -> part.own().isPresent() && !seen.add(part.number()))
                     .ifPresent(part -> repeatedRequests++);
             return relay.serve(request);
         }

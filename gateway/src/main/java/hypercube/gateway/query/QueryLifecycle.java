@@ -32,7 +32,6 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.util.CallSite;
 
@@ -150,7 +149,7 @@ public final class QueryLifecycle {
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);
         stats = Hypercube.watch(session, query::estimated, request.user().estimatedRows(), query::refuse);
-        query.start(stats, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
+        query.start(stats, new StageProgress(spark, jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
         noteIfRunaway(query, lease);
     }

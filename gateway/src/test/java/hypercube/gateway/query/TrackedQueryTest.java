@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,7 +78,7 @@ class TrackedQueryTest {
                         .config("spark.ui.enabled", false)
                         .create();
                 var stats = Hypercube.watch(spark, query::estimated)) {
-            query.start(stats, new StageProgress(new JavaSparkContext(spark.sparkContext()).statusTracker(), "none"));
+            query.start(stats, new StageProgress(spark.sparkContext(), "none"));
             var status = new FutureTask<>(query::status);
             synchronized (stats) {
                 var asking = new Thread(status);

@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Success, Try}
 
 import hypercube.spark.runtime.scope.QueryScopes
-import hypercube.spark.runtime.wide.WideJobs
+import hypercube.spark.runtime.wide.{LaneProgress, WideJobs}
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
 
@@ -26,6 +26,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
   private val calls: ExecutorCalls = new ExecutorCalls(SparkEnv.get, rpc, peers)
 
+  val laneProgress: LaneProgress = new LaneProgress
   val wideJobs: WideJobs = new WideJobs(this)
   val scheduling = new SchedulerHost(this)
 
@@ -123,6 +124,9 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   /** Whether any executor is still working on a command, as it does in a pass. */
   def awaitsExecutors: Boolean = calls.awaits(scheduler.executors)
+
+  /** The executors that commands reach by the tree. The others are new, or have lately been silent. */
+  def executorsInTree: Set[String] = executorMemory.keySet.filter(rpc.callee(_).exists(_.isInTree))
 
   /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
   def ping(): Unit = {

@@ -13,7 +13,8 @@ import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint, RpcEndpoints}
 
 /** Carries the driver's commands to executors. One that is for several goes down their tree, by a [[TreeCaller]]. */
 private final class ExecutorCalls(env: SparkEnv, rpc: RpcEndpoints.Driver, peers: PeerDirectory) {
-  private val tree: TreeCaller = new TreeCaller(() => members.asJava, PeerEndpoint.grid(env.conf, _), ExecutorCalls.timer)
+  private val tree: TreeCaller =
+    new TreeCaller(() => members.asJava, PeerEndpoint.grid(env.conf, _), ExecutorCalls.timer)
   private val unanswered: ConcurrentHashMap[Future[_], String] = new ConcurrentHashMap
 
   /** @param parts by executor, what it alone gets */
@@ -41,9 +42,8 @@ private final class ExecutorCalls(env: SparkEnv, rpc: RpcEndpoints.Driver, peers
 }
 
 private object ExecutorCalls {
-  private val threads: ScheduledThreadPoolExecutor = new ScheduledThreadPoolExecutor(
-    1,
-    BasicThreadFactory.builder.namingPattern("hypercube-calls").daemon(true).build)
+  private val threads: ScheduledThreadPoolExecutor =
+    new ScheduledThreadPoolExecutor(1, BasicThreadFactory.builder.namingPattern("hypercube-calls").daemon(true).build)
   threads.setRemoveOnCancelPolicy(true)
 
   val timer: CallTimer = (millis, action) => threads.schedule(action, millis, TimeUnit.MILLISECONDS)

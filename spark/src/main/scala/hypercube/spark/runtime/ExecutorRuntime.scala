@@ -124,7 +124,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
     case ExecutorCommand.Measure =>
-      def reading = ExecutorReading(storage.freeSpace, System.nanoTime, HeldTasks.processCpuNanos, lanes.runningByQuery)
+      def reading = ExecutorReading(
+        storage.freeSpace,
+        System.nanoTime,
+        HeldTasks.processCpuNanos,
+        lanes.runningByQuery,
+        lanes.countsByJob)
       Future(MessageSerializer.write(reading))(waitingThreads)
     case hold: ExecutorCommand.HoldToShares =>
       HeldTasks.throttle.hold(hold.read(part).transform((_, share) => Double.box(share)).asJava, hold.cores)

@@ -10,7 +10,7 @@ import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import hypercube.spark.exec.grid.MapPassResult
 import hypercube.spark.layout.{LayoutCommand, SurvivorSet}
-import hypercube.spark.runtime.wide.{LaneAssignment, WideJobSpec}
+import hypercube.spark.runtime.wide.{LaneAssignment, LaneCount, WideJobSpec}
 import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.storage.RDDBlockId
 import org.apache.spark.sql.hypercube.{FreeSpace, ShuffleServer}
@@ -175,7 +175,12 @@ object ExecutorCommand {
 }
 
 /** @param cpuNanos all that the executor's process has used until its clock showed `nanoTime` */
-final case class ExecutorReading(freeSpace: FreeSpace, nanoTime: Long, cpuNanos: Long, lanesByQuery: Map[String, Int])
+final case class ExecutorReading(
+    freeSpace: FreeSpace,
+    nanoTime: Long,
+    cpuNanos: Long,
+    lanesByQuery: Map[String, Int],
+    lanesByJob: Map[Int, LaneCount])
 
 /**
  * One executor's result of a pass over some splits.

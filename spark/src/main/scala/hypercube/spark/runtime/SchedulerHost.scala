@@ -47,6 +47,7 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
 
   override def measure(): ClusterReading = {
     val answers = runtime.measureExecutors(1.second)
+    runtime.laneProgress.measured(answers.map(_.lanesByJob))
     val (memory, slots) = (runtime.memoryForCells, runtime.scheduler.slots)
     val machines = runtime.scheduler.executors.size.max(1)
     holds = holds.copy(coresEach = (slots / machines).max(1))

@@ -56,6 +56,12 @@ private[reduction] final class SurvivorRdd(
 
   override def mayRunInLanes: Boolean = reading == SurvivorReading.InPlace
 
+  /** Where a group's shards have gone to several executors, the partitions take turns among them. */
+  override def holderOf(partition: Int): Option[String] = {
+    val shards = groups(partition)._1.shards
+    service.locationOf(planned.atom).map(_.ownerOf(shards(partition % shards.size)).executor)
+  }
+
   override def storedRows: Seq[ReplicatedRdd[_]] =
     service.reduction.temporary.map(_.rows).collect { case stored: ReplicatedRdd[_] => stored }
 

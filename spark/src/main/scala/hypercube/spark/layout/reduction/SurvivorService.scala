@@ -66,8 +66,11 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
   /** Where the survivors were when the query was planned. */
   def firstLocation(atom: Int): SurvivorLocation = locationIn(first, atom)
 
+  /** Where they are now. None while they are being computed again. */
+  def locationOf(atom: Int): Option[SurvivorLocation] = locate().map(locationIn(_, atom))
+
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.LocateSurvivors(atom) => locate().map(locationIn(_, atom))
+    case DriverRequest.LocateSurvivors(atom) => locationOf(atom)
     case DriverRequest.AwaitSurvivors(task) => !reduction.temporary.flatMap(_.lineage).exists(_.displaces(task))
     case DriverRequest.SurvivorsUnreadable(survivors, executor, reason) =>
       for (run <- ended if run.generation.id == survivors.generation && run.id == survivors.reduction) {

@@ -28,6 +28,11 @@ final case class LaneAssignment(result: Int, taskId: Long, index: Int, partition
 /** An executor's one answer to a wide job. It has those results, by their numbers, that its lanes have finished. */
 final case class LaneResults(byNumber: Map[Int, LaneTask.Outcome])
 
+/** An executor's lanes of a job that it has yet to answer. */
+final case class LaneCount(running: Int, finished: Int) {
+  def +(more: LaneCount): LaneCount = LaneCount(running + more.running, finished + more.finished)
+}
+
 private final case class LaneWork(rdd: RDD[_], function: (TaskContext, Iterator[_]) => Any) {
   def run(partition: Partition, task: TaskContext): Any = function(task, rdd.iterator(partition, task))
 }

@@ -9,6 +9,9 @@ private[spark] trait LayoutRows {
 
   /** False if only certain executors may compute a partition, which takes Spark's scheduler to arrange. */
   def mayRunInLanes: Boolean
+
+  /** The executor that has the partition's rows now. None while they are being computed again, which this sets off. */
+  def holderOf(partition: Int): Option[String]
 }
 
 /**
@@ -20,13 +23,12 @@ private[spark] trait LayoutRows {
 private final class LanePlacement(executors: Set[String]) {
   private val inOrder: Vector[String] = executors.toVector.sorted
 
-  /** None if the partition is for Spark's tasks, as it also is when the executor that it wants has gone. */
+  /** None if the partition is for Spark's tasks. If the executor has gone, [[WideJob]] finds another. */
   def executorOf(rdd: RDD[_], partition: Int): Option[String] = for {
     steps <- lineage(rdd, partition)
     inLayout <- steps.collectFirst { case (_: LayoutRows, index) => index }
     wanted = steps.iterator.flatMap { case (step, index) => step.preferredLocations(step.partitions(index)) }
     executor <- wanted.flatMap(SparkSchedulerState.executorAt).nextOption().orElse(anywhere(inLayout))
-    if executors(executor)
   } yield executor
 
   /** The same for each job that reads the partition, so that it finds the rows which an earlier one has cached. */

@@ -28,7 +28,9 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
 
   /** Its lock also guards `jobs`, and the state of each. */
   private val scheduler: LaneScheduler[Job] = new LaneScheduler[Job](cores)
-  private val jobs: mutable.Map[Int, Job] = mutable.Map.empty
+
+  /** A wide job that is launched again after a loss may be here twice. */
+  private val jobs: mutable.Set[Job] = mutable.Set.empty
 
   private final class Job(val spec: WideJobSpec, own: Seq[LaneAssignment]) extends LaneScheduler.Job {
     val query: String = spec.properties.getProperty(QueryPool.LeaseProperty, "")
@@ -58,14 +60,14 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
   def run(spec: WideJobSpec, own: Seq[LaneAssignment]): Future[Array[Byte]] = {
     val job = new Job(spec, own)
     scheduler.synchronized {
-      jobs(spec.id) = job
+      jobs += job
       scheduler.add(job)
     }
     startWhatFits()
     job.reply.future
   }
 
-  def stop(id: Int): Unit = for (job <- scheduler.synchronized(jobs.get(id))) {
+  def stop(id: Int): Unit = for (job <- scheduler.synchronized(jobs.filter(_.spec.id == id))) {
     val running = scheduler.synchronized {
       job.giveUp()
       job.running.toSeq
@@ -82,12 +84,16 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
     .collect { case (job, lanes) if lanes > 0 => job.query -> lanes.intValue }
     .groupMapReduce(_._1)(_._2)(_ + _)
 
+  def countsByJob: Map[Int, LaneCount] = scheduler.synchronized {
+    jobs.groupMapReduce(_.spec.id)(job => LaneCount(job.running.size, job.results.size))(_ + _)
+  }
+
   /** Must also be called when the held queries have changed, since their lanes are lent. */
   def startWhatFits(): Unit =
     Iterator.continually(claim()).takeWhile(_.isDefined).flatten.foreach(threads.execute)
 
   def close(): Unit = {
-    scheduler.synchronized(jobs.keys.toSeq).foreach(stop)
+    scheduler.synchronized(jobs.map(_.spec.id)).foreach(stop)
     threads.shutdown()
   }
 
@@ -126,7 +132,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
   }
 
   private def replyIfDone(job: Job): Unit =
-    if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job.spec.id).isDefined)) {
+    if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job))) {
       try job.reply.success(MessageSerializer.write(LaneResults(job.results.toMap))): Unit
       catch { case failure: Throwable => job.reply.tryFailure(new IllegalStateException(failure)): Unit }
     }

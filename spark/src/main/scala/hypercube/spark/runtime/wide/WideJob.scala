@@ -3,7 +3,6 @@ package hypercube.spark.runtime.wide
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executor, Executors, TimeUnit}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
-import scala.collection.concurrent
 import scala.concurrent.ExecutionContext
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -15,8 +14,8 @@ import org.apache.spark.scheduler.hypercube.{DividedJob, SparkJob}
 /**
  * One wide job on the driver. Each of its results comes exactly once, from a lane or else from one of Spark's tasks.
  *
- * Lanes make only the first attempt. A partition that fails there, or whose executor is lost before it has answered, is
- * left to Spark, which tries it again and reports its errors.
+ * A partition whose executor is lost is launched in a lane once more, where [[LostLanes]] places it. One that fails in its
+ * lane, or is lost again, is left to Spark, which tries it again and reports its errors.
  *
  * @param finished counts the results that lanes have given
  */
@@ -29,27 +28,28 @@ private final class WideJob(
     finished: AtomicLong)
     extends RequestHandler {
 
-  /** The executors that have yet to answer. */
-  private val awaited: concurrent.Map[String, Seq[LaneAssignment]] = new ConcurrentHashMap(byExecutor.asJava).asScala
+  /** What one executor has been told to compute, in one message. */
+  private final class Launch(val executor: String, val lanes: Seq[LaneAssignment], val isFirst: Boolean)
 
-  /** Those, and the ones whose answers are still being read. */
-  private val unsettled: AtomicInteger = new AtomicInteger(byExecutor.size)
+  /** Those that have yet to be answered. Whoever removes one settles its lanes, or hands them to `lost`. */
+  private val awaited: java.util.Set[Launch] = ConcurrentHashMap.newKeySet[Launch]()
+
+  private val lost: LostLanes = new LostLanes(divided.rdd)
+
+  /** The lanes that are awaited or lost, or whose answers are still being read. */
+  private val unsettled: AtomicInteger = new AtomicInteger(byExecutor.values.map(_.size).sum)
 
   /** The results that are expected of lanes. Whoever removes one decides where it comes from. */
   private val open: java.util.Set[Int] = ConcurrentHashMap.newKeySet[Int]()
 
+  private val progress: LaneProgress.Tally = runtime.laneProgress.begin(spec, unsettled.get)
+
   def start(): Unit = {
     byExecutor.values.flatten.foreach(lane => open.add(lane.result))
     runtime.open(spec.id, this)
-    divided.begin(() => awaited.nonEmpty)
+    divided.begin(() => unsettled.get > 0)
     divided.leaveToSpark(divided.partitions.indices.filterNot(open.contains))
-    Try(runtime.askEach(ExecutorCommand.RunLanes(spec), byExecutor)).fold(
-      _ => byExecutor.keys.foreach(giveUp),
-      _.foreachEntry { (executor, answer) =>
-        answer.onComplete(_.fold(_ => giveUp(executor), receive(executor, _)))(WideJob.replies)
-      })
-    // Only now, so that no executor is told to stop before it has been told to run.
-    job.outcome.failed.foreach(_ => stop(awaited.keySet.toSet))(WideJob.replies)
+    launch(byExecutor, isFirst = true)
     watch()
   }
 
@@ -59,39 +59,74 @@ private final class WideJob(
     case other => throw new IllegalArgumentException(s"$other is not about a wide job")
   }
 
-  private def receive(executor: String, reply: Array[Byte]): Unit = if (awaited.remove(executor).isDefined) {
+  private def launch(lanes: Map[String, Seq[LaneAssignment]], isFirst: Boolean): Unit = {
+    val launches = lanes.map { case (executor, own) => new Launch(executor, own, isFirst) }.toSeq
+    launches.foreach(awaited.add)
+    val answers = Try(runtime.askEach(ExecutorCommand.RunLanes(spec), lanes))
+    for (one <- launches) {
+      answers.fold(
+        _ => giveUp(one),
+        _(one.executor).onComplete(_.fold(_ => giveUp(one), receive(one, _)))(WideJob.replies))
+    }
+    // Only now, so that no executor is told to stop before it has been told to run.
+    job.outcome.failed.foreach(_ => stop(launches.filter(awaited.contains)))(WideJob.replies)
+  }
+
+  private def receive(one: Launch, reply: Array[Byte]): Unit = if (awaited.remove(one)) {
     try {
       for ((result, outcome) <- MessageSerializer.read[LaneResults](reply).byNumber if open.remove(result)) {
         finished.incrementAndGet()
+        progress.accept()
         divided.accept(result, outcome)
       }
-      leaveTheRestOnceAllHaveAnswered()
     } catch {
       case failure: Throwable => divided.fail(new SparkException("A job's results could not be read", failure))
-    }
+    } finally settle(one.lanes)
   }
 
   /** The executor may be alive behind a broken connection. */
-  private def giveUp(executor: String): Unit = for (own <- awaited.remove(executor)) {
-    leaveToSpark(own.map(_.result))
-    stop(Set(executor))
-    leaveTheRestOnceAllHaveAnswered()
+  private def giveUp(one: Launch): Unit = if (awaited.remove(one)) {
+    Try(stop(Seq(one)))
+    if (one.isFirst) lost.add(one.executor, one.lanes) else abandon(one.lanes)
   }
 
-  /** As one job, since Spark limits the size of each job's results. */
-  private def leaveTheRestOnceAllHaveAnswered(): Unit =
-    if (unsettled.decrementAndGet() == 0) leaveToSpark(open.asScala.toSeq.sorted)
+  /** Each gets a new id, since its first lane may have stored a block under the old one. */
+  private def relaunch(): Unit = if (job.outcome.isCompleted) settle(lost.takeAll())
+  else {
+    val found = lost.take(runtime.executorMemory.keySet)
+    abandon(found.forSpark)
+    val (wanted, failed) = found.placed.partition { case (_, lane) => open.contains(lane.result) }
+    settle(failed.map(_._2))
+    if (wanted.nonEmpty) {
+      val ids = Iterator.iterate(runtime.wideJobs.takeTaskIds(divided, wanted.size))(_ + 1)
+      launch(wanted.groupMap(_._1)(_._2.copy(taskId = ids.next())), isFirst = false)
+    }
+  }
+
+  private def abandon(lanes: Seq[LaneAssignment]): Unit = {
+    leaveToSpark(lanes.map(_.result))
+    settle(lanes)
+  }
+
+  /** What lanes have left unfinished goes to Spark as one job, since Spark limits the size of each job's results. */
+  private def settle(lanes: Seq[LaneAssignment]): Unit = if (lanes.nonEmpty && unsettled.addAndGet(-lanes.size) == 0) {
+    progress.end()
+    leaveToSpark(open.asScala.toSeq.sorted)
+  }
 
   private def leaveToSpark(results: Seq[Int]): Unit = divided.leaveToSpark(results.filter(open.remove))
 
-  private def stop(executors: Set[String]): Unit = runtime.tell(executors, ExecutorCommand.StopLanes(spec.id))
+  private def stop(launches: Seq[Launch]): Unit =
+    runtime.tell(launches.map(_.executor).toSet, ExecutorCommand.StopLanes(spec.id))
 
   /** A frozen executor sends no error, and Spark's listeners may hear of its dismissal late or never. */
   private def watch(): Unit = WideJob.later.execute { () =>
     divided.failIfSparkHasStopped()
-    if (awaited.nonEmpty && !runtime.context.isStopped) {
+    if (unsettled.get > 0 && !runtime.context.isStopped) {
       watch()
-      (awaited.keySet.toSet -- runtime.scheduler.executors).foreach(giveUp)
+      val alive = runtime.scheduler.executors
+      awaited.asScala.filterNot(one => alive(one.executor)).foreach(giveUp)
+      if (lost.nonEmpty) relaunch()
     }
   }
 }

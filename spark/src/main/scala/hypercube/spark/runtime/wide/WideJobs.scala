@@ -51,7 +51,7 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
     }
   }
 
-  private def takeTaskIds(job: DividedJob, count: Int): Long = synchronized {
+  private[wide] def takeTaskIds(job: DividedJob, count: Int): Long = synchronized {
     launched += count
     job.takeTaskIds(count)
   }
