@@ -123,7 +123,7 @@ class WideJobsTest {
             assertTrue(executors.kill(Collections.min(executors.ids())));
             long lanes = finishedLanes();
 
-            assertEquals(expected.sorted().size(), (long) WideJobs.allowing(spark.sparkContext(), rows::count));
+            assertEquals(expected.rows().size(), (long) WideJobs.allowing(spark.sparkContext(), rows::count));
             assertEquals(rows.getNumPartitions(), finishedLanes() - lanes);
         }
     }
