@@ -37,9 +37,8 @@ class WideJobsTest {
     private static final String TOTALS = "SELECT src, sum(%s) FROM hops WHERE day < 6 GROUP BY src";
     private static final String TRIPPED = TOTALS.formatted("tripwire(id)");
 
-    /** Takes what the first partition makes of a total, and what the others do. */
-    private static final String BY_PARTITION =
-            "SELECT src, if(spark_partition_id() = 0, %s, %s) FROM (" + TOTALS.formatted("id") + ") AS t(src, total)";
+    /** Takes an expression of `id`, which only one partition evaluates. */
+    private static final String IN_ONE_PARTITION = TOTALS.formatted("if(id = 1, %s, id)");
 
     private static SparkSession cluster;
 
@@ -111,14 +110,15 @@ class WideJobsTest {
         var second = new Tripwire(moreSignals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark, "second");
         long lanes = finishedLanes();
 
-        inLanes(BY_PARTITION.formatted("second(tripwire(total))", "total")).assertAnswer(expected);
+        inLanes(IN_ONE_PARTITION.formatted("second(tripwire(id))")).assertAnswer(expected);
         assertTrue(first.wasReached() && second.wasReached());
         assertTrue(finishedLanes() - lanes < lastJob().partitions());
     }
 
     @Test
     void aJobThatWasPlannedBeforeALossRunsInLanesAfterIt() throws Exception {
-        try (var query = Hypercube.scope(spark)) {
+        try (var query = Hypercube.scope(spark);
+ var watch = Hypercube.watch(spark, estimate -> {})) {
             var rows = spark.sql(TOTALS.formatted("id")).queryExecution().toRdd();
             assertTrue(executors.kill(Collections.min(executors.ids())));
             long lanes = finishedLanes();
@@ -160,13 +160,13 @@ class WideJobsTest {
     void lanesAreSeenWhileTheirJobRuns() throws Exception {
         var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
         var query = CompletableFuture.supplyAsync(
-                () -> inGroup("seen", () -> inLanes(BY_PARTITION.formatted("total", "tripwire(total)"))),
+                () -> inGroup("seen", () -> inLanes(IN_ONE_PARTITION.formatted("tripwire(id)"))),
                 work -> new Thread(work).start());
         try {
-            Eventually.holds("one lane has ended and the others run", () -> {
+            Eventually.holds("one lane runs and the others have ended", () -> {
                 runtime().scheduling().measure();
                 var job = gate.wasReached() ? lastJob() : null;
-                return job != null && job.finishedLanes() == 1 && job.runningLanes() == job.partitions() - 1;
+                return job != null && job.runningLanes() == 1 && job.finishedLanes() == job.partitions() - 1;
             });
             assertEquals("seen", lastJob().group());
             assertFalse(lastJob().hasEnded());
@@ -186,7 +186,9 @@ class WideJobsTest {
             String sql =
                     "SELECT if(spark_partition_id() = 0, 1 DIV (total - total), tripwire(total)) FROM (%s) AS t(src, total)"
                             .formatted(TOTALS.formatted("id"));
+            int jobs = Hypercube.wideJobs(spark.sparkContext()).size();
             var failure = assertThrows(ArithmeticException.class, () -> inLanes(sql));
+            assertEquals(jobs + 1, Hypercube.wideJobs(spark.sparkContext()).size(), "It did not run in lanes");
             assertTrue(failure.getMessage().startsWith("[DIVIDE_BY_ZERO]"), failure.getMessage());
         } finally {
             gate.release();
