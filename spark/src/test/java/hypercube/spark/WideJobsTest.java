@@ -14,12 +14,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.BroadcastBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import scala.concurrent.Future;
+import scala.reflect.ClassTag;
 
 /** A job over a layout runs in the executors' lanes, and what they do not finish in Spark's tasks. */
 @Tag("slow")
@@ -182,10 +187,10 @@ class WideJobsTest {
     void aMistakeFailsInSparksWordsWhileOtherLanesStillRun() {
         var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
         try {
-            // The first partition meets the mistake, and the lanes of all others wait at the gate.
-            String sql =
-                    "SELECT if(spark_partition_id() = 0, 1 DIV (total - total), tripwire(total)) FROM (%s) AS t(src, total)"
-                            .formatted(TOTALS.formatted("id"));
+            // The first partition meets the mistake, and the lane of the last waits at the gate.
+            List<Long> accounts = accountsInOrder();
+            String sql = TOTALS.formatted("CASE src WHEN %d THEN 1 DIV (id - id) WHEN %d THEN tripwire(id) END"
+                    .formatted(accounts.get(0), accounts.get(accounts.size() - 1)));
             int jobs = Hypercube.wideJobs(spark.sparkContext()).size();
             var failure = assertThrows(ArithmeticException.class, () -> inLanes(sql));
             assertEquals(jobs + 1, Hypercube.wideJobs(spark.sparkContext()).size(), "It did not run in lanes");
@@ -217,6 +222,28 @@ class WideJobsTest {
         inLanes(TOTALS.formatted("id")).assertAnswer(expected);
     }
 
+    @Test
+    void aSmallBroadcastIsOnEveryExecutorWithoutAFetchAndIsFetchedOnceFreed() throws Exception {
+        var broadcast = runtime().broadcasts().of("value", 5, ClassTag.apply(String.class));
+        var whole = new BroadcastBlockId(broadcast.id(), "");
+        var piece = new BroadcastBlockId(broadcast.id(), "piece0");
+        var readers = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1, 2, 3), 3)
+                .map(any -> broadcast.value());
+
+        assertEquals(EXECUTORS + 1, holdersOf(whole));
+        assertEquals(Collections.nCopies(3, "value"), readers.collect());
+        assertEquals(1, holdersOf(piece));
+
+        runtime().broadcasts().unpersist(broadcast.id());
+        Eventually.holds("only the driver has it", () -> holdersOf(whole) == 1);
+        assertEquals(Collections.nCopies(3, "value"), readers.collect());
+    }
+
+    private int holdersOf(BroadcastBlockId block) {
+        return SparkEnv.get().blockManager().master().getBlockStatus(block, true).size();
+    }
+
     private <T> T inGroup(String group, Supplier<T> work) {
         spark.sparkContext().setJobGroup(group, group, true);
         return work.get();
@@ -224,6 +251,15 @@ class WideJobsTest {
 
     private Outcome inLanes(String sql) {
         return WideJobs.allowing(spark.sparkContext(), () -> Outcome.of(spark, sql));
+    }
+
+    private List<Long> accountsInOrder() {
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            return spark.sql(TOTALS.formatted("id")).collectAsList().stream()
+                    .filter(row -> !row.isNullAt(0))
+                    .map(row -> row.getLong(0))
+                    .toList();
+        }
     }
 
     private WideJobStatus lastJob() {

@@ -4,7 +4,7 @@ import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
 import scala.collection.mutable
-import scala.concurrent.ExecutionContext
+import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
@@ -179,7 +179,7 @@ private[spark] final class LayoutGeneration(
 
   /** By member, the time that its threads have spent on passes. */
   def busyNanos(): CompletableFuture[Seq[Long]] = {
-    val replies = executors.indices.map(ask[Long](_, LayoutCommand.BusyTime))
+    val replies = askEach[Long](_ => LayoutCommand.BusyTime)
     CompletableFuture.allOf(replies: _*).thenApply(_ => replies.map(_.join()))
   }
 
@@ -194,9 +194,7 @@ private[spark] final class LayoutGeneration(
   def add(copies: TableCopies, rows: RDD[ColumnarRows], isCharged: Boolean): (Int, CompletableFuture[AddedTable]) = {
     val table = runtime.scheduler.newShuffleId()
     accounted.synchronized(accounted += table)
-    val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
-      ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan))
-    }
+    val replies = askEach[BuiltLayout](scansOf(copies, rows).map(LayoutCommand.AddTable(table, copies.spec, _)))
     val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
       val built = replies.map(_.join())
       val (summary, sample) = describe(copies, built, 0)
@@ -216,7 +214,7 @@ private[spark] final class LayoutGeneration(
   }
 
   def drop(table: Int): Unit = {
-    if (!isLost) executors.indices.foreach(ask[Unit](_, LayoutCommand.DropTable(table)))
+    if (!isLost) askEach[Unit](_ => LayoutCommand.DropTable(table))
     forget(table)
     closeIfDrained()
   }
@@ -275,8 +273,7 @@ private[spark] final class LayoutGeneration(
   def degrees(table: Int, copy: Int): CompletableFuture[KeyDegrees] = knownDegrees.computeIfAbsent(
     table -> copy,
     _ =>
-      executors.indices
-        .map(ask[CopyDegrees](_, LayoutCommand.Degrees(table, copy)))
+      askEach[CopyDegrees](_ => LayoutCommand.Degrees(table, copy))
         .reduce((some, more) => some.thenCombine[CopyDegrees, CopyDegrees](more, _.and(_)))
         .thenApply(_.all)
   )
@@ -385,14 +382,23 @@ private[spark] final class LayoutGeneration(
     replies.map(_.get())
   }
 
-  private def ask[T](member: Int, command: LayoutCommand): CompletableFuture[T] = {
+  /** By the executors' tree, for what many queries ask. */
+  private def askEach[T](command: Int => LayoutCommand): Seq[CompletableFuture[T]] = {
+    val commands = executors.zip(executors.indices.map(command)).toMap
+    lazy val answers = runtime.askEach(ExecutorCommand.ForMembers(id), commands)
+    executors.indices.map(member => replyOf[T](member, answers(executors(member))))
+  }
+
+  private def ask[T](member: Int, command: LayoutCommand): CompletableFuture[T] =
+    replyOf(member, runtime.ask(executors(member), ExecutorCommand.ForLayout(id, command)))
+
+  private def replyOf[T](member: Int, answer: => Future[Array[Byte]]): CompletableFuture[T] = {
     val reply = new CompletableFuture[T]
     unanswered.add(reply)
     reply.whenComplete((_, _) => unanswered.remove(reply))
     if (isLost) reply.completeExceptionally(loss.get)
     else {
-      runtime
-        .ask(executors(member), ExecutorCommand.ForLayout(id, command))
+      answer
         .map(MessageSerializer.read[Either[LayoutFailure, T]])(ExecutionContext.parasitic)
         .onComplete {
           case Success(Right(result)) => reply.complete(result)

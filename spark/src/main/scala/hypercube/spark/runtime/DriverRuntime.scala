@@ -26,6 +26,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
   private val calls: ExecutorCalls = new ExecutorCalls(SparkEnv.get, rpc, peers)
 
+  val broadcasts: TreeBroadcasts = new TreeBroadcasts(this)
   val laneProgress: LaneProgress = new LaneProgress
   val wideJobs: WideJobs = new WideJobs(this)
   val scheduling = new SchedulerHost(this)

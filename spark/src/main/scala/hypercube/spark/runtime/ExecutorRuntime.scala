@@ -23,7 +23,7 @@ import hypercube.spark.layout.reduction.SurvivorTransport
 import hypercube.spark.limits.TaskReaper
 import hypercube.spark.runtime.wide.Lanes
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
+import org.apache.spark.sql.hypercube.{BroadcastBlocks, ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
 
 /** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
@@ -34,6 +34,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   /** The tasks that are at work in a fetch group, and the extra threads that join for them. */
   private[spark] val joiningThreads = new AtomicInteger
 
+  private val broadcasts: BroadcastBlocks = new BroadcastBlocks(env)
   private val passes = new AtomicInteger
   private val cache = new SplitCache(storage)
   private val rounds = new ConcurrentHashMap[Int, ExecutorJoinState]().asScala
@@ -121,6 +122,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
       Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.RemoveShuffle(id) =>
       Future { files.removeAll(id); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.PutBroadcast(id, value) =>
+      broadcasts.put(id, value)
+      Future.successful(Array.emptyByteArray)
+    case ExecutorCommand.RemoveBroadcast(id) =>
+      Future { broadcasts.remove(id); Array.emptyByteArray }(waitingThreads)
+    case each: ExecutorCommand.ForMembers => layouts.handle(each.generation, each.read(part))
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
     case ExecutorCommand.Measure =>

@@ -162,7 +162,11 @@ object ExecutorCommand {
   /** Deletes the files of one of Spark's own shuffles. */
   final case class RemoveShuffle(shuffle: Int) extends ExecutorCommand
 
+  final case class PutBroadcast(id: Long, value: Any) extends ExecutorCommand
+  final case class RemoveBroadcast(id: Long) extends ExecutorCommand
+
   final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
+  final case class ForMembers(generation: Int) extends WithPart[LayoutCommand]
 
   /** Answered with the executor's `PeerAddress`. */
   case object Listen extends ExecutorCommand

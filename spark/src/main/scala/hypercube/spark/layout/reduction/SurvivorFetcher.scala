@@ -33,6 +33,13 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
 
   /** Once a member has failed or is slow to answer, only the driver knows whether the survivors still are where they were. */
   private var hasDoubts = false
+
+  /** As the driver last named them, so that it is not asked about each shard after a loss. */
+  private var latest: SurvivorSet = planned
+
+  /** Once for all the shards, since the task may fetch hundreds. */
+  private lazy val reportAtTheEnd: TaskContext = task.addTaskCompletionListener[Unit](_ => Try(report(0)): Unit)
+
   private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
   private var remoteRows = 0L
   private var networkBytes = 0L
@@ -74,7 +81,9 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
     val rows = if (areHere(shards)) 0L else countRemote(shards)
     if (rows > 0) runtime.ask[Any](handler, DriverRequest.ChargeShards(planned.atom, keys, shards.toVector, rows))
     fetch(shards)
-    report(remoteRows - rows)
+    if (remoteRows != rows) report(remoteRows - rows) else if (networkBytes > 0) reportAtTheEnd
+    remoteRows = 0
+    hasDoubts = false
     shards.flatMap(arrived.remove(_).get)
   }
 
@@ -82,8 +91,10 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   private def countRemote(shards: Seq[Int]): Long = {
     val counter = new SurvivorFetcher(handler, planned.copy(columns = Array.empty), keys, task)
     counter.hasDoubts = hasDoubts
+    counter.latest = latest
     counter.fetch(shards)
     hasDoubts = counter.hasDoubts
+    latest = counter.latest
     networkBytes += counter.networkBytes
     counter.remoteRows
   }
@@ -123,9 +134,11 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   private def locate(): Option[SurvivorLocation] = {
     SparkSchedulerState.stopIfKilled(task)
     runtime.layouts
-      .locate(planned)
+      .locate(latest)
       .filterNot(_ => hasDoubts)
       .orElse(runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(planned.atom)))
+      .tapEach(location => latest = location.survivors)
+      .headOption
       .map(location => location.copy(survivors = location.survivors.copy(columns = planned.columns, keys = keys)))
   }
 

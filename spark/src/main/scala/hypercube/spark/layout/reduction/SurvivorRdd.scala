@@ -72,7 +72,7 @@ private[reduction] final class SurvivorRdd(
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
     val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
-    def fetcher = new SurvivorFetcher(handler, planned, keys, task)
+    lazy val fetcher = new SurvivorFetcher(handler, planned, keys, task)
     reading match {
       case SurvivorReading.InPlace if keys.heavyKey >= 0 && !fetcher.areHere(shards) => fetcher.inWaves(shards)
       case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(shard))
@@ -85,7 +85,7 @@ private[reduction] final class SurvivorRdd(
 
   private def batchesOf(partition: Partition, task: TaskContext, types: Seq[DataType]): Iterator[RowBatch] = {
     val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
-    def fetcher = new SurvivorFetcher(handler, planned, keys, task)
+    lazy val fetcher = new SurvivorFetcher(handler, planned, keys, task)
     val isShardByShard = reading match {
       case SurvivorReading.InPlace => keys.heavyKey < 0 || fetcher.areHere(shards)
       case SurvivorReading.InOneTask(account) =>

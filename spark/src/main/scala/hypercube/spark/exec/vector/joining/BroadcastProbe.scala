@@ -10,7 +10,7 @@ import hypercube.core.vector.exchange.BatchCodec
 import hypercube.core.vector.join.JoinTable
 import hypercube.core.vector.stream.ScanOperator
 import hypercube.core.vector.{Operator, OperatorContext, RowBatch}
-import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.columnar.{Batches, ValueKinds}
 import hypercube.spark.runtime.scope.{QueryScopes, ScratchLease}
 import org.apache.spark.broadcast.Broadcast
@@ -97,8 +97,9 @@ private object BroadcastProbe {
   /** The table is dropped when the query ends, and made again if its plan is run again. */
   private def sharedTable(build: SparkPlan): Broadcast[SharedTable] = {
     val (context, own, lease) = (build.session.sparkContext, new SharedTable, new ScratchLease)
-    val shared = context.broadcast(own)
-    lease.onRelease(if (ClusterModel.of(context).sharesDriversProcess) own.drop() else shared.unpersist())
+    val broadcasts = DriverRuntime.of(context).broadcasts
+    val shared = broadcasts.of(own, bytes = 0)
+    lease.onRelease(if (ClusterModel.of(context).sharesDriversProcess) own.drop() else broadcasts.unpersist(shared.id))
     QueryScopes.of(context).inQuery(_.root.hold(lease))
     shared
   }

@@ -1,7 +1,7 @@
 package hypercube.spark.exec.vector.joining
 
 import hypercube.spark.ledger.{ChargedRdd, QueryListener}
-import hypercube.spark.runtime.ClusterModel
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import hypercube.spark.runtime.columnar.{BatchRows, BatchSourceExec}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
@@ -30,7 +30,7 @@ final case class CopiedRowsExec(child: SparkPlan)(@transient private val query: 
       id,
       packed.count * cluster.executors,
       if (cluster.sharesDriversProcess) 0 else packed.bytes * copies)
-    sparkContext.broadcast(packed.blocks.toArray)
+    DriverRuntime.of(sparkContext).broadcasts.of(packed.blocks.toArray, packed.bytes)
   }
 
   override protected def doExecute(): RDD[InternalRow] = child.execute()
