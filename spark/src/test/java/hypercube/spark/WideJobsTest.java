@@ -123,7 +123,7 @@ class WideJobsTest {
     @Test
     void aJobThatWasPlannedBeforeALossRunsInLanesAfterIt() throws Exception {
         try (var query = Hypercube.scope(spark);
- var watch = Hypercube.watch(spark, estimate -> {})) {
+                var watch = Hypercube.watch(spark, estimate -> {})) {
             var rows = spark.sql(TOTALS.formatted("id")).queryExecution().toRdd();
             assertTrue(executors.kill(Collections.min(executors.ids())));
             long lanes = finishedLanes();
@@ -241,7 +241,11 @@ class WideJobsTest {
     }
 
     private int holdersOf(BroadcastBlockId block) {
-        return SparkEnv.get().blockManager().master().getBlockStatus(block, true).size();
+        return SparkEnv.get()
+                .blockManager()
+                .master()
+                .getBlockStatus(block, true)
+                .size();
     }
 
     private <T> T inGroup(String group, Supplier<T> work) {

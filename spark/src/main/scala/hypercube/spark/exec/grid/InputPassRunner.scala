@@ -90,7 +90,8 @@ private[grid] final class InputPassRunner(
 
   override def restrict(atom: Int, column: Int, filter: KeyFilter): Unit = {
     val shipped =
-      if (filter.bytes <= InputPassRunner.InlineBytes) Left(filter) else Right(runtime.broadcasts.of(filter, filter.bytes))
+      if (filter.bytes <= InputPassRunner.InlineBytes) Left(filter)
+      else Right(runtime.broadcasts.of(filter, filter.bytes))
     for (broadcast <- shipped) lease.onRelease(runtime.broadcasts.unpersist(broadcast.id))
     keyFilters :+= AppliedKeyFilter(atom, column, shipped)
     filterBytes += filter.bytes
