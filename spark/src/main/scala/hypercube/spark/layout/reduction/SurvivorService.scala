@@ -1,8 +1,9 @@
 package hypercube.spark.layout.reduction
 
-import java.util.concurrent.{CompletableFuture, CopyOnWriteArrayList}
+import java.util.concurrent.{CompletableFuture, CopyOnWriteArrayList, TimeUnit}
 
 import scala.collection.mutable
+import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.error.{CodedException, ErrorCode}
@@ -71,7 +72,8 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
 
   override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.LocateSurvivors(atom) => locationOf(atom)
-    case DriverRequest.AwaitSurvivors(task) => !reduction.temporary.flatMap(_.lineage).exists(_.displaces(task))
+    case DriverRequest.AwaitSurvivors(task) =>
+      if (reduction.temporary.flatMap(_.lineage).exists(_.displaces(task))) false else afterAWait
     case DriverRequest.SurvivorsUnreadable(survivors, executor, reason) =>
       for (run <- ended if run.generation.id == survivors.generation && run.id == survivors.reduction) {
         run.generation.cutOff(reason, Seq(executor))
@@ -89,6 +91,11 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
         query.moved(otherRows)
       }
     case other => throw new IllegalArgumentException(s"$other is not about survivors")
+  }
+
+  /** True, once the present run has ended or a while has passed. Thousands of lanes may wait, and must not keep asking. */
+  private def afterAWait: Any = synchronized(latest).filterNot(_.isDone).fold[Any](true) {
+    _.handle[Boolean]((_, _) => true).completeOnTimeout(true, SurvivorService.WaitMillis, TimeUnit.MILLISECONDS).asScala
   }
 
   private def ended: Option[ReductionRun] =
@@ -128,6 +135,7 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
 }
 
 private[spark] object SurvivorService {
+  private val WaitMillis: Long = 1000
 
   /** The first query to use a generation accounts for it. */
   def reportLayout(generation: LayoutGeneration, query: QueryListener): Option[LayoutCost] =
