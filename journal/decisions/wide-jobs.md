@@ -7,7 +7,7 @@ magnified thresholds. A night of 300 s allows 100 tasks for a query. Small test 
 
 Most of those tasks only read a layout's shards where they lie. They need no placement, since the layout has decided it. So the driver can send each executor one message, and have it compute its own partitions in *lanes*.
 
-This entry covers the first step: jobs without a shuffle, sent straight to each executor.
+The first step was jobs without a shuffle, sent straight to each executor. [The tree](#the-tree) and [relaunching](#relaunching-after-a-loss) came later.
 
 ## Which jobs
 
@@ -22,7 +22,7 @@ The interceptor decides for each partition, since a grid's pass is one job over 
 A first plan was to refuse plans with users' code by looking at the logical plan. A DataFrame made from an RDD hides such code. So the serialiser looks instead: it refuses any class that our own loader does not have, and Python's.
 Lanes have that loader, and so never see one session's class in the place of another's.
 
-The prototype read the RDD once for each lane. Here each partition reads its own copy, as a task does, so that a failed partition's accumulators and state cannot reach another's. That costs what a task's reading costs, and is a gain still to be had.
+The prototype read the RDD once for each lane. Here each partition reads its own copy, as a task does, so that a failed partition's accumulators and state cannot reach another's. That costs what a task's reading costs. Reading it once for each lane is not safe: an accumulator joins the task that is current when it is read, and closures keep state.
 
 ## Failures
 
@@ -45,7 +45,7 @@ Executors report their lanes with each measurement, so fair shares count them.
 
 A first version also capped an executor at four lanes for each core. A reader saw that four runaways in turn would then stop every other query. The cap is gone, and the number of held queries is the bound.
 
-The same reader saw that lanes could all wait for a lost stage whose computing needs a lane. So a lane never waits for one, and leaves its partition to Spark. No test forces that case yet.
+The same reader saw that lanes could all wait for a lost stage whose computing needs a lane. So a lane never waits for one, and leaves its partition to Spark. `RepeatedLossesTest` holds a stage's computing at a gate, and asks as a lane would.
 
 Lanes take none of Spark's slots, which only the driver could hand out. The price is that an executor can run twice as many threads as it has cores, each with a task's share of memory.
 
@@ -75,10 +75,65 @@ Why the first runs were slower is not known. Every answer of the other runs matc
 We expected the gateway's CPU time to fall with the tasks, at 3.9 ms each, which would have been 1.2 s. It fell by 0.24 s. The figure includes a cold JIT compiler, and 5,900 messages for a query remain. Neither has been profiled, so that is the next step.
 The goal is 5 tasks, apart from grids' own, and 0.8 s.
 
+## The tree
+
+A securities query makes about ten calls to every executor. At 250 machines that is 5,000 messages, and a query may cost the gateway 0.8 s. These options were reasoned, and only the last was built.
+
+| Option | |
+|---|---|
+| Announce over a layout's `PeerExchange` | It has the tree and its retries. But one loss closes it, which is just when a job must be launched again, and it gathers no answers |
+| The driver sends to each of √N relays | 16 messages for a call at 250 machines, and still growing with the cluster |
+| Relays that wait for all their answers | One slow executor would hide who else has finished, which a grid's passes need to know. A frozen relay would look like a long job |
+| **One root, relays that report in bounded time and remember nothing, and numbered calls** | One message for a call. A long call is asked about again, after 0.2 s at first and 1.6 s at most |
+
+The safeguards lie at the two ends, so the relays need none. An executor starts its calls by their numbers, once each, and keeps an answer until the driver releases it with a later call.
+Direct calls are numbered too, since callers rely on order: a pass before its round's drop, and a launch before its stop. The price is that a call which is stuck in a frozen relay holds up the later ones, for about a second, once.
+
+A relay's port may pass to another executor, even one of another gateway. So a request names the inbox that it is for.
+
+Only the silent end of a link is left out of the tree. Blaming both ends would leave out every root that had met one frozen executor, just after a loss.
+
+**A wrong guess:** that trying another tree would always do. With every link cut, the simulation found one column of the grid in each try, which would take 18 s at 250 machines. Now an executor that two trees have missed is called directly.
+
+## Relaunching after a loss
+
+| Option | |
+|---|---|
+| Launch the lost partitions at once on any executor | They would wait in lanes for the next generation, and then fetch all their rows from its owner, which the query must pay for |
+| **Keep them on the driver until the next generation names the owner** | A shard that is read where it now lies moves no row. A partition whose shards were dealt to several executors fetches the others, and asks for a grant first, as a task does |
+
+A partition is launched again only once, since it may be what killed its executor. A job that was planned before the loss takes the same way, and no longer becomes Spark's tasks.
+
+Lanes that wait for the next generation asked the driver twice in 50 ms, which at 2,000 cores would be 80,000 requests a second. The driver now holds the request for up to a second. Afterwards they asked where each shard was, and now ask once for a partition. Neither was measured.
+
+The test of a mistaken query had never run in lanes: it chose its partition by `spark_partition_id()`, and that query took no wide job. It now chooses by key, and checks that there was one.
+
+## Which messages a query costs
+
+`bench/run gateway --machines 4 --queries 10 --warm-up 1`, with an agent that counted the gateway's RPCs by their class. Each column is one run on a crowded machine, so CPU times say nothing, and are left out. Every answer matched DuckDB's.
+The first run lost an executor, for a reason that was not found out.
+
+| Requests in both nights, 20 queries | Before | With the tree | With the other calls, broadcasts and fewer reports |
+|---|--:|--:|--:|
+| Launches of lanes, passes, evictions, drops, removals of shuffles | 608 | 170 | 179 |
+| Asking again, and fetching large answers, for calls of any kind | | 98 | 207 |
+| A layout's degrees and busy times | 92 | 100 | 34 |
+| A task's report of fetched survivors | 7,308 | 7,320 | 1,556 |
+| Fetching and removing broadcasts, and reports of stored blocks | 3,844 | 3,674 | 3,531 |
+| Spark's tasks: launches and their states | 3,579 | 3,582 | 3,567 |
+| **TCP segments for a query of the second night** | **3,070** | **2,872** | **1,812** |
+
+The tree divides its calls by the number of executors, but they were under a twentieth of all. Asking again takes back some of that here, and does not grow with the cluster. **We expected the calls to every executor to be the largest kind, and the largest was a statistic:** a task told the driver the bytes of each wave of shards that it had fetched. It now tells it once.
+
+Small copied sides are still Spark's broadcasts. The tree only puts the value where a task looks first, so Spark's memory manager holds it, and an executor that has missed it fetches it as before.
+Only 20 broadcasts went that way, and the executors' lookups of blocks fell from 1,207 to 1,167. The others were not told apart. They include the code of each of Spark's stages, and cached inputs, so the next gain is in having fewer of those.
+
 ## What is left
 
 - A job with a shuffle, a grid's join, and a reader of stored rows alone are still Spark's.
-- The driver sends to every executor itself, and not down the tree.
-- After a loss, the lost partitions of every job in flight become tasks, and later jobs that were planned before the loss do likewise.
-- Spark's pages and a query's `progress` do not show lanes, and `StarvationGuard` does not see them.
+- Spark itself still sends each executor a message to remove a shuffle, a stored RDD or a stage's code. A copied side of over 1 MB is fetched in Spark's way.
+- The driver still writes each executor's part and reads its answer. Relays merge no results.
+- A lost partition that reads a shuffle, or a lane that gives way to a lost stage, becomes a task.
+- The tree has run on four executors, and on 250 only in a simulation. `faults/` aims nothing at it.
+- Spark's pages do not show lanes.
 - No lane takes work from a slow executor. A task could, after its wait for locality.

@@ -147,7 +147,9 @@ class TreeCallerTest {
     void laterCallsDoNotWaitForOneThatNeverCame() {
         start(1);
         isRefused = (from, to) -> true;
-        var lost = List.of(callAll(0), callAll(1));
+        var first = callAll(0);
+        clock.runFor(5);
+        var lost = List.of(first, callAll(1));
         clock.runFor(5);
         isRefused = (from, to) -> false;
         var answers = callAll(2);
