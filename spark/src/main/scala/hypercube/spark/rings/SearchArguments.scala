@@ -104,13 +104,25 @@ private[rings] final class SearchArguments(function: String, byName: Map[String,
     val argument = byName(parameter)
     def wrong = refuse(parameter, s"give $wanted, not ${argument.sql}")
     if (!argument.foldable) wrong
-    Option(argument.eval()).map(value => read.lift(Literal(value, argument.dataType)).getOrElse(wrong))
+    Option(argument.eval()).map(value =>
+      readingsOf(Literal(value, argument.dataType)).collectFirst(read).getOrElse(wrong))
   }
 }
 
 private object SearchArguments {
   private val UsualMost = 3
   private val Longest = 16
+
+  /** A parameter from the command line is text, whatever it stands for. */
+  private def readingsOf(constant: Literal): Seq[Literal] = constant +: (constant.value match {
+    case text: UTF8String =>
+      val written = text.toString.trim
+      Seq(
+        written.toIntOption.map(Literal(_)),
+        written.toDoubleOption.map(Literal(_)),
+        written.toBooleanOption.map(Literal(_))).flatten
+    case _ => Nil
+  })
 
   /** Spark copies the table for each hop, and a LIMIT through ties, in it or in a WITH that it reads, must choose once. */
   private def sameForEveryHop(table: LogicalPlan): LogicalPlan = {

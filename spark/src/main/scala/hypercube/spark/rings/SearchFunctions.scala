@@ -1,19 +1,15 @@
 package hypercube.spark.rings
 
-import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.caseInsensitiveResolution
-import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionInfo, Literal}
+import hypercube.spark.logical.TableFunction
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /** The SQL table functions `rings` and `paths`, which docs/rings.md describes. */
 object SearchFunctions {
-  private type Description = (FunctionIdentifier, ExpressionInfo, Seq[Expression] => LogicalPlan)
-
   private val Required = Seq("transfers", "src", "dst")
   private val Optional = Seq("min_length", "max_length", "time", "window", "amount", "tolerance", "ordered")
 
   /** For `SparkSessionExtensions.injectTableFunction`. */
-  val all: Seq[Description] = Seq(
+  val all: Seq[TableFunction.Description] = Seq(
     describe("rings", Seq("through"), "each ring of distinct accounts once")(rings),
     describe("paths", Seq("from", "to"), "each chain of distinct accounts from or to the given ones")(paths)
   )
@@ -31,19 +27,11 @@ object SearchFunctions {
   }
 
   private def describe(name: String, own: Seq[String], result: String)(
-      blocks: SearchArguments => Seq[LogicalPlan]): Description = {
-    val optional = Optional ++ own
-    val usage =
-      s"_FUNC_(TABLE(transfers), src, dst[, ${optional.mkString(", ")}]) - Returns $result, as (length, accounts, hops)."
-    val info = new ExpressionInfo(getClass.getName, null, name, usage, "", "", "", "table_funcs", "", "", "built-in")
-    val signature =
-      FunctionSignature(Required.map(InputParameter(_)) ++ optional.map(InputParameter(_, Some(Literal(null)))))
-    def expand(written: Seq[Expression]): LogicalPlan = {
-      val inOrder = NamedParametersSupport.defaultRearrange(signature, written, name, caseInsensitiveResolution)
-      val arguments = new SearchArguments(name, (Required ++ optional).zip(inOrder).toMap)
-      val all = blocks(arguments)
-      WithCTE(if (all.size == 1) all.head else Union(all), Seq(arguments.source))
+      blocks: SearchArguments => Seq[LogicalPlan]): TableFunction.Description =
+    TableFunction.describe(name, Required, Optional ++ own, s"Returns $result, as (length, accounts, hops).") {
+      byName =>
+        val arguments = new SearchArguments(name, byName)
+        val all = blocks(arguments)
+        WithCTE(if (all.size == 1) all.head else Union(all), Seq(arguments.source))
     }
-    (FunctionIdentifier(name), info, expand)
-  }
 }

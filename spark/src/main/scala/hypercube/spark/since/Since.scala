@@ -1,7 +1,6 @@
 package hypercube.spark.since
 
-import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.caseInsensitiveResolution
+import hypercube.spark.logical.TableFunction
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.AnalysisException
@@ -19,21 +18,19 @@ final case class Since(version: Long, child: LogicalPlan) extends UnaryNode {
 
 object Since {
   private val Name = "since"
-  private val Signature = FunctionSignature(Seq(InputParameter("query"), InputParameter("version")))
 
   /** The table function, for `SparkSessionExtensions.injectTableFunction`. */
-  val function: (FunctionIdentifier, ExpressionInfo, Seq[Expression] => LogicalPlan) = {
-    val usage = "_FUNC_(TABLE(query), version) - Runs the query over the tuples that use a row added after the version."
-    val info = new ExpressionInfo(getClass.getName, null, Name, usage, "", "", "", "table_funcs", "", "", "built-in")
-    (FunctionIdentifier(Name), info, read)
-  }
-
-  private def read(written: Seq[Expression]): LogicalPlan =
-    NamedParametersSupport.defaultRearrange(Signature, written, Name, caseInsensitiveResolution) match {
-      case Seq(query: FunctionTableSubqueryArgumentExpression, version) if !query.hasRepartitioning =>
-        Since(numberIn(version), query.plan)
+  val function: TableFunction.Description = TableFunction.describe(
+    Name,
+    Seq("query", "version"),
+    Nil,
+    "Runs the query over the tuples that use a row added after the version.") { byName =>
+    byName("query") match {
+      case query: FunctionTableSubqueryArgumentExpression if !query.hasRepartitioning =>
+        Since(numberIn(byName("version")), query.plan)
       case _ => badArgument("query", "write TABLE(name) or TABLE(SELECT ...)")
     }
+  }
 
   private def numberIn(version: Expression): Long = {
     val isWhole = version.foldable && Seq(ByteType, ShortType, IntegerType, LongType).contains(version.dataType)
@@ -47,5 +44,9 @@ object Since {
     throw new AnalysisException(s"[BAD_ARGUMENT] $Name cannot use its argument `$parameter`: $advice.", line = None) {}
 
   private[since] def refuse(reason: String): Nothing =
-    throw new AnalysisException(s"[UNCLEAR_SINCE] It is not clear what is new in this query: $reason.", line = None) {}
+    throw new AnalysisException(
+      s"[UNCLEAR_SINCE] It is not clear what is new in this query: $reason. For any query at all, " +
+        "run it whole in a night with --name, and read what is new with result_changes('folder/query').",
+      line = None
+    ) {}
 }
