@@ -61,8 +61,11 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             return explainAnalyze(sql.substring(explain.end()));
         }
         Map<String, Expression> parameters = SessionParameters.of(session, sql);
-        return parameters.isEmpty() || CALL.matcher(sql).lookingAt()
-                ? statement(sql, limited()::parsePlan)
+        if (parameters.isEmpty()) {
+            return plain(sql);
+        }
+        return SqlLexer.afterComments(CALL, sql).lookingAt()
+                ? callWith(sql, parameters)
                 : statement(sql, text -> limited().parsePlan(substituted(text, new NamedParameterContext(parameters))));
     }
 
@@ -80,7 +83,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 return parsePlan(sql);
             }
             if (named.params().nonEmpty() && SqlLexer.afterComments(CALL, sql).lookingAt()) {
-                return NameParameterizedQuery$.MODULE$.apply(parsePlan(sql), named.params());
+                return callWith(sql, named.params());
             }
         }
         ParameterContext pasted = pasted(context);
@@ -161,9 +164,17 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     }
 
     private LogicalPlan explainAnalyze(String query) throws ParseException {
-        return NameParameterizedQuery$.MODULE$.apply(
-                parsePlan("CALL explain_analyze(:sql)"),
+        return callWith(
+                "CALL explain_analyze(:sql)",
                 new Map.Map1<String, Expression>("sql", Literal.create(query, DataTypes.StringType)));
+    }
+
+    private LogicalPlan callWith(String call, Map<String, Expression> parameters) throws ParseException {
+        return NameParameterizedQuery$.MODULE$.apply(plain(call), parameters);
+    }
+
+    private LogicalPlan plain(String sql) throws ParseException {
+        return statement(sql, limited()::parsePlan);
     }
 
     private LogicalPlan statement(String sql, FailableFunction<String, LogicalPlan, ParseException> parser)
