@@ -79,6 +79,13 @@ final class QueryCommand extends ClientCommand {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "--key and --if-version are for a statement that changes a table.");
         }
+        if (out == null && ShellInterpreter.describes(sql)) {
+            options.applyTo(gateways);
+            ResultTable table = gateways.withFailover(gateway -> gateway.withResultOf(sql, ResultTable::of));
+            console.result(
+                    Map.of("status", "complete", "columns", table.columns(), "rows", table.rows()), table.in(format));
+            return;
+        }
         if (out != null && format == ResultTable.OutputFormat.JSON) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION,

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 
 import hypercube.cli.client.LoadSourceArgument.Located;
 import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.store.LoadSpec;
 import hypercube.store.input.CsvOptions;
 import java.util.HashMap;
@@ -30,9 +31,7 @@ public record LoadRequest(List<LoadSourceArgument> sources, LoadSpec.Mode mode, 
     public LoadReceipt run(FailoverSession gateways, ProgressWatcher watcher) {
         // A repeat does not look at its files, which may be gone by now.
         if (sources.stream().anyMatch(source -> source.needsUpload(gateways))) {
-            Long earlier = gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", terms.key())))
-                    .get(0)
-                    .getAs("version");
+            Long earlier = earlierVersion(gateways);
             if (earlier != null) {
                 return new LoadReceipt(earlier, List.of());
             }
@@ -51,6 +50,21 @@ public record LoadRequest(List<LoadSourceArgument> sources, LoadSpec.Mode mode, 
                 message = message.replace(place.url(), place.shownAs());
             }
             throw new CodedException(failure.code(), message);
+        }
+    }
+
+    /** Null unless the key's load has been saved. A refusal is that of the load, whose user has asked for nothing else. */
+    private Long earlierVersion(FailoverSession gateways) {
+        try {
+            return gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", terms.key())))
+                    .get(0)
+                    .getAs("version");
+        } catch (CodedException failure) {
+            throw failure.code() == ErrorCode.FORBIDDEN
+                    ? new CodedException(
+                            ErrorCode.FORBIDDEN,
+                            "An analyst may not load data. Ask an operator, or make a table of your own with CREATE TABLE.")
+                    : failure;
         }
     }
 

@@ -14,7 +14,6 @@ import hypercube.cli.terminal.ResultTable;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
-import hypercube.gateway.result.PrintableRows;
 import hypercube.gateway.sql.SqlLexer;
 import hypercube.store.disk.LocationParser;
 import java.io.BufferedReader;
@@ -92,6 +91,11 @@ public final class ShellInterpreter {
         this.format = format;
         this.output = output;
         watcher.showOnlyCostlyPlans(true);
+    }
+
+    /** Whether the statement only lists or describes something, though it is no query. */
+    public static boolean describes(String sql) {
+        return Set.of("show", "describe", "desc").contains(StatementSplitter.verbOf(sql));
     }
 
     /** Only the gateway can tell for sure, since the statement may be about a temporary view. */
@@ -273,9 +277,7 @@ public final class ShellInterpreter {
                     sql,
                     () -> gateway.withResultOf(sql, result -> {
                         whenAccepted.run();
-                        return ResultTable.of(
-                                List.of(result.columns()),
-                                PrintableRows.of(result).collectAsList());
+                        return ResultTable.of(result);
                     }));
         } finally {
             busyWith = null;

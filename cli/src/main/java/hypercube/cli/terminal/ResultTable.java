@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import hypercube.gateway.result.CsvText;
+import hypercube.gateway.result.PrintableRows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.jline.utils.AttributedString;
 
@@ -28,6 +30,10 @@ public record ResultTable(List<String> columns, List<List<JsonNode>> rows) {
 
     /** Dates arrive as text, and Spark gives a sign to a year before 0 or after 9999. */
     private static final Pattern SIGNED_YEAR = Pattern.compile("[+-]\\d{4,}-\\d\\d-\\d\\d( [\\d:.]+)?");
+
+    public static ResultTable of(Dataset<Row> result) {
+        return of(List.of(result.columns()), PrintableRows.of(result).collectAsList());
+    }
 
     public static ResultTable of(List<String> columns, List<Row> rows) {
         return new ResultTable(columns, rows.stream().map(ValueFormatter::allOf).toList());
