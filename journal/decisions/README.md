@@ -77,6 +77,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Cells that do not fit](sifting.md)
 - [Not waiting for a silent machine](silent-machines.md)
 - [What is new since a version](since.md)
+- [Named nights, and what has changed between two](named-nights.md)
 - [Skew: weighted slots and split blocks, against SharesSkew](skew.md)
 - [Everything through CALL](sql-surface.md)
 - [Stages, and a root operator that reduces when it runs](stages.md)

@@ -2,13 +2,13 @@
 
 import json
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from pyspark.sql import SparkSession
+from pyspark.sql import DataFrame, SparkSession
 
 
 @dataclass(frozen=True)
@@ -52,31 +52,71 @@ def explain(spark: SparkSession, sql: str) -> Estimate:
 def night(
     spark: SparkSession,
     queries: Mapping[str, str] | str | os.PathLike[str],
-    out: str | os.PathLike[str],
+    out: str | os.PathLike[str] | None = None,
     *,
+    name: str | None = None,
     deadline: str | None = None,
     parallel: int | None = None,
 ) -> Night:
-    """Runs queries over one state of each table. Called again with the same `out`, it runs only what is missing.
+    """Runs queries over one state of each table. With the same `out` or `name` again, it runs what is missing.
 
     A query that fails stops no other and raises nothing, so look at the night's `status`.
 
     :param queries: a folder of .sql files, or each query's text by its name
     :param out: a path or URL that the driver and the executors can write. The result of `a/b.sql` goes to `a/b/` in it
+    :param name: in place of `out`, keeps the results in the store, for `results` and `result_changes`
     :param deadline: a time of day such as "06:00", in the driver's zone. A late night still runs to its end
     :param parallel: how many queries run at once; by default that goes by the cores
     """
     texts = dict(queries) if isinstance(queries, Mapping) else dict(_queries_in(Path(queries), ""))
-    place = os.fspath(out)
+    place = None if out is None else os.fspath(out)
     arguments = {
         "queries": json.dumps(texts),
-        "out": place if urlsplit(place).scheme else str(Path(place).resolve()),
+        "out": place if place is None or urlsplit(place).scheme else str(Path(place).resolve()),
+        "name": name,
         "options": json.dumps({"deadline": deadline, "parallel": parallel}),
     }
-    call = "CALL night(queries => :queries, out => :out, options => :options)"
-    fields = json.loads(spark.sql(call, arguments).collect()[0]["night"])
+    fields = json.loads(_with_arguments(spark, "CALL night", arguments).collect()[0]["night"])
     ended = [NightQuery(one["name"], one["status"], one.get("result_rows"), _error(one)) for one in fields["queries"]]
     return Night(fields["status"], _error(fields), fields["seconds"], ended, fields)
+
+
+def results(spark: SparkSession, query: str, *, night: str | None = None) -> DataFrame:
+    """The rows that a query such as "ada/ring" gave in a named night, by default the latest that has them."""
+    return _with_arguments(spark, "SELECT * FROM results", {"query": query, "night": night})
+
+
+def result_changes(
+    spark: SparkSession,
+    query: str,
+    key: str | Sequence[str] | None = None,
+    *,
+    night: str | None = None,
+    previous: str | None = None,
+) -> DataFrame:
+    """Those rows beside the night before, with a column `change` that is "new", "continuing" or "gone".
+
+    :param key: the columns that make a row the same alert in both nights; by default all that both have
+    :param previous: the night to compare with; by default the latest earlier one in which the query was complete
+    """
+    columns = key if key is None or isinstance(key, str) else list(key)
+    arguments = {"query": query, "key": columns, "night": night, "previous": previous}
+    return _with_arguments(spark, "SELECT * FROM result_changes", arguments)
+
+
+def _with_arguments(spark: SparkSession, start: str, arguments: Mapping[str, str | list[str] | None]) -> DataFrame:
+    """Sends each text as a parameter, and leaves out the arguments that are None."""
+    texts: dict[str, str] = {}
+
+    def marker(value: str | list[str]) -> str:
+        if isinstance(value, list):
+            return f"array({', '.join(map(marker, value))})"
+        parameter = f"p{len(texts)}"
+        texts[parameter] = value
+        return f":{parameter}"
+
+    listed = ", ".join(f"{name} => {marker(value)}" for name, value in arguments.items() if value is not None)
+    return spark.sql(f"{start}({listed})", texts)
 
 
 def _error(fields: dict[str, Any]) -> str | None:

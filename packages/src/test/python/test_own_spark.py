@@ -214,6 +214,12 @@ def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
         spark.sql("SELECT id, id AS payer, (id + 1) % 3 AS payee FROM range(5)").write.saveAsTable("pay")
         night = hypercube.night(spark, {"ring": input()}, "out")
         assert night.queries[0].result_rows == 3, night.queries
+        for first in (0, 1):
+            named = hypercube.night(spark, {"a/ids": f"SELECT id FROM range({first}, {first + 2})"}, name=f"n{first}")
+            assert named.status == "complete", named.queries
+        assert hypercube.results(spark, "a/ids", night="n0").collect() == [(0,), (1,)]
+        changes = sorted(hypercube.result_changes(spark, "a/ids", ["id"]).collect())
+        assert changes == [(0, "gone"), (1, "continuing"), (2, "new")], changes
     """
     ring = RING.replace("db.", "")
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], input=ring, text=True, cwd=tmp_path, check=True)

@@ -110,7 +110,7 @@ final class DemoCommand extends ClientCommand {
         }
         var out = new LocalResultFolder(folder.resolve("results"));
         gateways.readVersion(version);
-        return new NightClient(BatchQuery.allIn(batch), out, BatchOptions.usual(), gateways, console.progress()).run();
+        return new NightClient(BatchQuery.allIn(batch), BatchOptions.usual(), gateways, console.progress()).run(out);
     }
 
     private String sql(String resource) throws IOException {

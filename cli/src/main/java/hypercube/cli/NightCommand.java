@@ -7,10 +7,12 @@ import hypercube.cli.client.ResultDestination;
 import hypercube.cli.night.BatchExplanation;
 import hypercube.cli.night.BatchQuery;
 import hypercube.cli.night.NightClient;
+import hypercube.cli.night.NightPlace;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.night.BatchOptions;
 import hypercube.gateway.night.BatchSummary;
+import hypercube.gateway.night.NamedNights;
 import hypercube.gateway.result.ResultFormat;
 import hypercube.store.disk.LocationParser;
 import java.io.IOException;
@@ -43,10 +45,16 @@ final class NightCommand extends ClientCommand {
     @Option(
             names = "--out",
             paramLabel = "DIR",
-            description =
-                    "Gets night.json, and the result of a/b.sql in a/b/. "
-                            + "A plain path is on this machine; a URL is written by the cluster. Only --explain can do without.")
+            description = "Gets night.json, and the result of a/b.sql in a/b/. "
+                    + "A plain path is on this machine; a URL is written by the cluster. A night needs this or --name.")
     String out;
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description =
+                    "Keep the results in the store under this name, in place of --out. SQL reads them with results('a/b').")
+    String name;
 
     @Option(
             names = "--explain",
@@ -56,11 +64,13 @@ final class NightCommand extends ClientCommand {
     @Option(
             names = "--detach",
             description =
-                    "Return once the cluster has accepted the night, which then needs no client. --out must be a URL. "
+                    "Return once the cluster has accepted the night, which then needs no client. It needs --name, or a URL as --out. "
                             + "The same command without this follows the night to its end.")
     boolean detach;
 
-    @Option(names = "--cancel", description = "Stop the night that is running at the URL in --out. Its results stay.")
+    @Option(
+            names = "--cancel",
+            description = "Stop the night that is running under --name, or at the URL in --out. Its results stay.")
     boolean cancel;
 
     @Option(
@@ -122,19 +132,28 @@ final class NightCommand extends ClientCommand {
             throw new CodedException(ErrorCode.BAD_OPTION, "A night needs DIR, the folder of its queries.");
         } else if (explain) {
             explain(terms, console, gateways, watcher);
-        } else if (out == null) {
-            throw new CodedException(ErrorCode.BAD_OPTION, "A night needs --out DIR for its results.");
-        } else if ((detach || cancel) && (gateways.isEmbedded() || !LocationParser.isUrl(out))) {
+        } else if ((out == null) == (name == null)) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION,
-                    "%s needs a cluster, and a URL as --out. Any other night ends with its client."
+                    "A night needs --out DIR for its results, or --name NAME to keep them in the store, but not both.");
+        } else if ((detach || cancel) && (gateways.isEmbedded() || name == null && !LocationParser.isUrl(out))) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "%s needs a cluster, and a URL as --out or a --name. Any other night ends with its client."
                             .formatted(detach ? "--detach" : "--cancel"));
         } else if (cancel) {
-            var summary = NightClient.cancel(out, gateways);
+            var summary = NightClient.cancel(place(), gateways);
             console.receipt(summary, "The night has stopped. " + summary.text());
         } else {
             run(terms, console, gateways);
         }
+    }
+
+    /** For a night that the cluster writes. */
+    private NightPlace place() {
+        return name == null
+                ? NightPlace.out(ResultDestination.of(out).toString())
+                : NightPlace.named(NamedNights.requireName(name));
     }
 
     private List<BatchQuery> queries() throws IOException {
@@ -155,18 +174,25 @@ final class NightCommand extends ClientCommand {
     }
 
     private void run(BatchOptions terms, Console console, FailoverSession gateways) throws IOException {
-        var night = new NightClient(queries(), ResultDestination.of(out), terms, gateways, console.progress());
+        var night = new NightClient(queries(), terms, gateways, console.progress());
         options.applyTo(gateways);
         if (detach) {
-            var begun = night.detach();
+            var begun = night.detach(place());
             console.receipt(
                     begun,
-                    "The cluster has accepted %,d queries on version %d. Run this without --detach to follow them, or read %s/%s."
-                            .formatted(begun.queries().size(), begun.version(), out, BatchSummary.FILE));
+                    "The cluster has accepted %,d queries on version %d. Run this without --detach to follow them, or %s."
+                            .formatted(
+                                    begun.queries().size(),
+                                    begun.version(),
+                                    name == null
+                                            ? "read " + out + "/" + BatchSummary.FILE
+                                            : "CALL list_results('" + name + "')"));
             return;
         }
-        var summary = night.run();
-        console.receipt(summary, summary.text());
+        var summary = name == null ? night.run(ResultDestination.of(out)) : night.run(place());
+        String kept =
+                name == null ? "" : "\nRead a result with results('FOLDER/QUERY', night => '%s').".formatted(name);
+        console.receipt(summary, summary.text() + kept);
         if (summary.error() != null) {
             throw summary.error().exception();
         }

@@ -97,6 +97,27 @@ class DetachedNightTest {
     }
 
     @Test
+    void aNamedNightIsTakenOverWhileAQueryWaitsForAnothersResult() throws Exception {
+        files.write("batch/after.sql", "SELECT int(pid), early.x FROM results('held'), results('early') early");
+        String batch = files.folder().resolve("batch").toString();
+        assertEquals(0, run("night", batch, "--name=chained", "--param=word=kept", "--detach"));
+        await(() -> gate.isReachedAt(gateway.pid()));
+        assertEquals(2, run("query", "FROM results('held')"), "A result that is not complete has been read");
+
+        gateway.kill();
+        gateway.start();
+        await(() -> gate.isReachedAt(gateway.pid()));
+        gate.remove();
+        assertEquals(1, run("night", batch, "--name=chained", "--param=word=kept"));
+        JsonNode read = files.json("query", "FROM results('after')", "--connect", gateway.url());
+        assertEquals("[[%d,1]]".formatted(gateway.pid()), read.get("rows").toString());
+        assertEquals("chained", read.at("/results_read/0/night").asText());
+        assertEquals(0, run("night", "--cancel", "--name=chained"));
+        assertEquals(2, run("night", "--cancel", "--name=other"));
+        assertEquals(2, run("night", batch, "--name=other", "--format=csv"));
+    }
+
+    @Test
     void killingItsFollowerCostsADetachedNightNothing() throws Exception {
         assertEquals(0, night("--detach"));
         JsonNode before = awaitGate();

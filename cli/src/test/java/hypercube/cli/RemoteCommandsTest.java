@@ -112,12 +112,17 @@ class RemoteCommandsTest {
     void aBackupIsDownloadedAndRestoredIntoAFolderWhoseShellReadsAndWritesFiles() throws Exception {
         assertEquals(
                 0, run("query", "CREATE TABLE noise AS SELECT id, xxhash64(id) AS x FROM range(0, 1200000, 1, 1)"));
+        write("noise.sql", "FROM noise");
+        assertEquals(0, run("night", folder, "--name", "copied"));
         assertEquals(0, run("backup", "--out", folder.resolve("copy")));
         assertEquals(2, run("backup", "--out", folder.resolve("copy")));
         assertEquals(0, run("query", "DROP TABLE noise"));
         assertEquals(2, run("restore", folder.resolve("copy")));
         var terminal = new Terminal(folder);
         terminal.json("restore", "copy");
+        var kept = terminal.json("query", "SELECT count_if(x = xxhash64(id)) FROM results('noise')");
+        assertEquals("[[1200000]]", kept.get("rows").toString());
+        assertTrue(terminal.json("query", "SHOW TABLES").get("rows").toString().contains("noise"));
         write(
                 "my script.sql",
                 "DELETE FROM noise WHERE id >= 1199990;\n.output sums.csv\nSELECT count(x) AS n FROM noise;");

@@ -64,6 +64,7 @@ public record Backup(Path folder, Configuration hadoop) {
         try (Closeable tidying = () -> parent.delete(draft)) {
             drafts.begin(draft, requestId);
             inventory.copy(source, parent, name -> draft + "/" + name);
+            NightArchives.write(inventory.nights(), source, parent, draft);
             inventory.markAbsent(parent, draft + "/" + VersionHistory.EXPIRED);
             parent.write(draft + "/" + MARK, Long.toString(inventory.latest()).getBytes(US_ASCII));
             parent.sync(draft);
@@ -112,10 +113,13 @@ public record Backup(Path folder, Configuration hadoop) {
                     inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
                     return null;
                 });
+                List<String> nights =
+                        version.isPresent() ? List.of() : reading(() -> NightArchives.unpack(source, target, draft));
                 target.makeFolder(VersionHistory.EXPIRED);
                 target.touch(VersionHistory.RESTORING);
                 target.sync(VersionHistory.EXPIRED);
                 moveData(target, draft);
+                NightArchives.moveIn(nights, target, draft);
                 isRestored = publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
             }
         }

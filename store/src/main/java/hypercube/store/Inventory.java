@@ -34,13 +34,16 @@ import org.apache.hadoop.fs.ChecksumException;
  *
  * @param absent the versions that are copied without their files, and so have expired in the copy
  * @param files each with the checksum that its copy must have
+ * @param nights by the folder of each named night, the files in it
  */
-public record Inventory(long latest, List<Long> absent, SortedMap<String, FileChecksum> files) {
+public record Inventory(
+        long latest, List<Long> absent, SortedMap<String, FileChecksum> files, SortedMap<String, List<String>> nights) {
     private static final Pattern NAME = Pattern.compile("versions/[0-9]+|data/[\\w-]+/[\\w-][\\w.-]*");
     private static final int FILES_AT_ONCE = 8;
 
     public Inventory {
         files.keySet().forEach(Inventory::requireStoredFile);
+        nights.forEach((night, names) -> names.forEach(name -> requireStoredFile(night + "/" + name)));
     }
 
     /** @param versions oldest first; nothing may expire them meanwhile */
@@ -62,11 +65,15 @@ public record Inventory(long latest, List<Long> absent, SortedMap<String, FileCh
                 absent.add(number);
             }
         }
-        return new Inventory(latest, absent, files);
+        return new Inventory(latest, absent, files, new TreeMap<>());
+    }
+
+    Inventory withNightsOf(StoreDisk store) throws IOException {
+        return new Inventory(latest, absent, files, NightArchives.list(store));
     }
 
     public static String requireStoredFile(String name) {
-        if (!NAME.matcher(name).matches()) {
+        if (!NAME.matcher(name).matches() && !NightArchives.FILE.matcher(name).matches()) {
             throw new CodedException(ErrorCode.BAD_OPTION, "'%s' is not the name of a store's file.".formatted(name));
         }
         return name;

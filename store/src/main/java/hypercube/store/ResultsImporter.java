@@ -17,11 +17,16 @@ final class ResultsImporter {
     private ResultsImporter() {}
 
     static void copy(Path source, VersionPublisher store) throws IOException {
-        if (!Files.isDirectory(source.resolve(RESULTS))) {
+        copy(source, RESULTS, store);
+        copy(source, NightArchives.FOLDER, store);
+    }
+
+    private static void copy(Path source, String top, VersionPublisher store) throws IOException {
+        if (!Files.isDirectory(source.resolve(top))) {
             return;
         }
         List<Path> files;
-        try (Stream<Path> all = Files.walk(source.resolve(RESULTS), FileVisitOption.FOLLOW_LINKS)) {
+        try (Stream<Path> all = Files.walk(source.resolve(top), FileVisitOption.FOLLOW_LINKS)) {
             files = all.filter(Files::isRegularFile)
                     .filter(file -> !file.getFileName().toString().matches("\\..*\\.crc"))
                     .map(source::relativize)

@@ -132,7 +132,8 @@ public final class Store {
                 LayoutDesignFile.FOLDER,
                 "drafts",
                 "leases",
-                "spool")) {
+                "spool",
+                NightArchives.FOLDER)) {
             if ((backup.folder() + "/").startsWith(disk.path(own) + "/")) {
                 throw new CodedException(ErrorCode.BAD_OPTION, "A backup cannot lie among the store's own files.");
             }
@@ -140,7 +141,7 @@ public final class Store {
         try {
             backup.requireFree();
             return whilePinned(version, versions -> {
-                Inventory inventory = Inventory.of(versions, history, snapshots.get());
+                Inventory inventory = inventoryOf(versions, version);
                 backup.write(inventory, this::open, requestId);
                 return inventory;
             });
@@ -153,7 +154,7 @@ public final class Store {
     public Inventory listForBackup(Optional<Long> version, String name, Duration length) {
         return whilePinned(version, versions -> {
             versions.forEach(kept -> keep(kept.number(), name, length));
-            return Inventory.of(versions, history, snapshots.get());
+            return inventoryOf(versions, version);
         });
     }
 
@@ -291,6 +292,12 @@ public final class Store {
         } catch (IOException failure) {
             throw disk.unavailable(failure);
         }
+    }
+
+    /** A copy of one chosen version has no nights. */
+    private Inventory inventoryOf(List<LoadVersion> versions, Optional<Long> chosen) throws IOException {
+        Inventory tables = Inventory.of(versions, history, snapshots.get());
+        return chosen.isPresent() ? tables : tables.withNightsOf(disk);
     }
 
     private <T> T whilePinned(Optional<Long> version, IOFunction<List<LoadVersion>, T> action) {

@@ -230,7 +230,7 @@ class BackupTest {
     @Test
     void aBackupWhoseDraftWasRemovedPublishesNothing() throws IOException {
         Inventory whole = it.store().listForBackup(Optional.of(1L), "held", Duration.ofMinutes(5));
-        Inventory one = new Inventory(1, List.of(), whole.files().tailMap("versions/1"));
+        Inventory one = new Inventory(1, List.of(), whole.files().tailMap("versions/1"), whole.nights());
         assertEquals(1, one.files().size());
         Backup copy = backupAt("copy");
         IOFunction<String, InputStream> broken = name -> {

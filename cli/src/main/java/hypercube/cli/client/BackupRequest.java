@@ -15,6 +15,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -79,11 +80,13 @@ public record BackupRequest(String folder, Optional<Long> version) {
             Inventory inventory = Json.read(listed.getString(0), Inventory.class);
             var begun = new AtomicInteger();
             int files = inventory.files().size();
+            int all = files
+                    + inventory.nights().values().stream().mapToInt(List::size).sum();
             backup.write(
                     inventory,
                     name -> {
                         gateways.progress()
-                                .show(begun.getAndIncrement() / (double) files, "copying %,d files".formatted(files));
+                                .show(begun.getAndIncrement() / (double) all, "copying %,d files".formatted(all));
                         return open(name, gateways);
                     },
                     pin);

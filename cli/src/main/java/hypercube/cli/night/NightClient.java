@@ -37,7 +37,6 @@ public final class NightClient {
     /** The files are read while the engine starts. */
     private final CompletableFuture<BatchTexts> batch;
 
-    private final ResultDestination out;
     private final BatchOptions terms;
     private final FailoverSession gateways;
     private final ProgressLine progress;
@@ -49,14 +48,8 @@ public final class NightClient {
     /** When the night was last seen to run, or else when this client began. */
     private volatile long aliveNanos = System.nanoTime();
 
-    public NightClient(
-            List<BatchQuery> batch,
-            ResultDestination out,
-            BatchOptions terms,
-            FailoverSession gateways,
-            ProgressLine progress) {
+    public NightClient(List<BatchQuery> batch, BatchOptions terms, FailoverSession gateways, ProgressLine progress) {
         this.batch = BackgroundThreads.supply(() -> BatchTexts.of(batch));
-        this.out = out;
         this.terms = terms;
         this.id = terms.id();
         this.gateways = gateways;
@@ -64,14 +57,19 @@ public final class NightClient {
     }
 
     /** Returns once the night has been accepted, and needs no client any more. */
-    public BatchSummary detach() {
-        return persist(gateway -> summaryIn(submit(gateway, out.toString(), Optional.empty(), true)));
+    public BatchSummary detach(NightPlace place) {
+        return persist(gateway -> summaryIn(submit(gateway, place, Optional.empty(), true)));
     }
 
     /** Throws if the night cannot begin, or if its end cannot be learnt. Otherwise the summary tells how it has ended. */
-    public BatchSummary run() throws IOException {
+    public BatchSummary run(NightPlace place) {
+        return persist(gateway -> follow(gateway, place, Optional.empty(), new CompletableFuture<>()));
+    }
+
+    /** The same for a folder that may be on this machine. */
+    public BatchSummary run(ResultDestination out) throws IOException {
         if (!(out instanceof LocalResultFolder local)) {
-            return persist(gateway -> follow(gateway, out.toString(), Optional.empty(), new CompletableFuture<>()));
+            return run(NightPlace.out(out.toString()));
         }
         try (var folder = new LocalNightFolder(local)) {
             try {
@@ -82,8 +80,8 @@ public final class NightClient {
         }
     }
 
-    public static BatchSummary cancel(String url, FailoverSession gateways) {
-        return summaryIn(gateways.withFailover(gateway -> gateway.call("cancel_night", Map.of("out", url)))
+    public static BatchSummary cancel(NightPlace place, FailoverSession gateways) {
+        return summaryIn(gateways.withFailover(gateway -> gateway.call("cancel_night", place.with(Map.of())))
                 .get(0));
     }
 
@@ -91,34 +89,34 @@ public final class NightClient {
     private BatchSummary serve(GatewaySession gateway, LocalNightFolder folder) {
         String name = "client-" + UUID.randomUUID();
         try (var requests = new FolderRequestLoop(folder, gateway, name)) {
-            return follow(gateway, name, Optional.of(folder.toString()), requests.start());
+            return follow(gateway, NightPlace.out(name), Optional.of(folder.toString()), requests.start());
         }
     }
 
     /** @param serving fails if this client can no longer serve the night's folder */
     private BatchSummary follow(
-            GatewaySession gateway, String name, Optional<String> folder, CompletableFuture<?> serving) {
-        CompletableFuture<Row> end = BackgroundThreads.supply(() -> submit(gateway, name, folder, false));
+            GatewaySession gateway, NightPlace place, Optional<String> folder, CompletableFuture<?> serving) {
+        CompletableFuture<Row> end = BackgroundThreads.supply(() -> submit(gateway, place, folder, false));
         CompletableFuture<?> either = CompletableFuture.anyOf(end, serving);
         for (int seen = 0; !BackgroundThreads.awaitAtMost(either, BETWEEN_LOOKS); ) {
-            seen += showProgress(gateway, name, seen);
+            seen += showProgress(gateway, place, seen);
         }
         either.join();
         show(end.join().getList(1));
         return summaryIn(end.join());
     }
 
-    private Row submit(GatewaySession gateway, String name, Optional<String> folder, boolean detach) {
+    private Row submit(GatewaySession gateway, NightPlace place, Optional<String> folder, boolean detach) {
         String queries = Json.write(batch.join().texts());
         String options = Json.write(terms.sentWith(id, folder, batch.join().unreadable()));
-        return gateway.call("night", Map.of("queries", queries, "out", name, "detach", detach, "options", options))
+        return gateway.call("night", place.with(Map.of("queries", queries, "detach", detach, "options", options)))
                 .get(0);
     }
 
     /** Returns how many more notes it has seen. */
-    private int showProgress(GatewaySession gateway, String name, int notesSeen) {
+    private int showProgress(GatewaySession gateway, NightPlace place, int notesSeen) {
         try {
-            for (Row night : gateway.call("nights", Map.of("out", name, "notes_seen", notesSeen, "id", id))) {
+            for (Row night : gateway.call("nights", place.with(Map.of("notes_seen", notesSeen, "id", id)))) {
                 aliveNanos = System.nanoTime();
                 id = night.getAs("id");
                 List<String> notes = night.getList(night.fieldIndex("notes"));

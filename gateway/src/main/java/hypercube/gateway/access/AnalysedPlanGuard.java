@@ -2,6 +2,7 @@ package hypercube.gateway.access;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import hypercube.gateway.result.KeptResult;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ScriptTransformation;
@@ -15,8 +16,10 @@ import scala.runtime.BoxedUnit;
 /**
  * Refuses an analyst's plan that runs a program or reads a path that is not theirs, however the plan was made. It
  * stands behind {@link StatementGuard} and {@link RequestGuard}, which see only what the client sent.
+ *
+ * @param reader whose results of named nights the plan may read
  */
-public record AnalysedPlanGuard(User analyst, ResultPathGuard pathGuard) {
+public record AnalysedPlanGuard(User analyst, String reader, ResultPathGuard pathGuard) {
     public void check(LogicalPlan analysed) {
         analysed.foreachWithSubqueries(operator -> {
             checkOperator(operator);
@@ -40,7 +43,11 @@ public record AnalysedPlanGuard(User analyst, ResultPathGuard pathGuard) {
 
     private void checkFiles(FileIndex files) {
         String home = pathGuard.home(analyst) + Path.SEPARATOR;
-        if (!asJava(files.rootPaths()).stream().allMatch(root -> root.toString().startsWith(home))) {
+        boolean isOwn = files instanceof KeptResult kept
+                ? kept.reader().equals(reader)
+                : asJava(files.rootPaths()).stream()
+                        .allMatch(root -> root.toString().startsWith(home));
+        if (!isOwn) {
             throw analyst.forbidden("read files other than their own results");
         }
     }

@@ -172,6 +172,10 @@ final class BatchLog {
         note(name + " failed: " + why.message());
     }
 
+    synchronized BatchQueryRecord.Status statusOf(String name) {
+        return entries.get(name).status();
+    }
+
     synchronized List<String> namesNotFailed() {
         return entries.values().stream()
                 .filter(entry -> entry.status() != BatchQueryRecord.Status.FAILED)

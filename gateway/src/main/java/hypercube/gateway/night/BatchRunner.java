@@ -30,6 +30,7 @@ import org.apache.commons.lang3.function.Failable;
 final class BatchRunner {
     private static final String PAGE = "night.html";
     private static final int REPORTS_AT_ONCE = 32;
+    private static final int DEPENDENTS_AT_ONCE = 8;
     private static final Duration BETWEEN_SAVES = Duration.ofSeconds(1);
     private static final Duration BETWEEN_STOPS = Duration.ofMillis(100);
 
@@ -175,7 +176,7 @@ final class BatchRunner {
         if (earlier.version() != version) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION,
-                    "The night in %s reads version %d, not %d. Leave --version out to go on with it, or choose another --out."
+                    "The night in %s reads version %d, not %d. Leave --version out to go on with it, or choose another --out or --name."
                             .formatted(folder, earlier.version(), version));
         }
     }
@@ -184,7 +185,7 @@ final class BatchRunner {
         if (earlier.load() != null && !earlier.load().equals(context.load())) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION,
-                    "The night in %s reads version %d of another store. Choose another --out."
+                    "The night in %s reads version %d of another store. Choose another --out or --name."
                             .formatted(folder, earlier.version()));
         }
     }
@@ -195,6 +196,7 @@ final class BatchRunner {
         try (pins) {
             engine.withoutSuspects(Failable.asRunnable(this::runMissing));
             runner.runSuspects();
+            runner.dependents().runBeside(CompletableFuture.completedFuture(null), this::startDependents);
         }
     }
 
@@ -205,17 +207,30 @@ final class BatchRunner {
         CompletableFuture<Void> sampleRun = dispatcher.submit(sampled);
         List<PendingQuery> rest = checker.checkRest();
         var all = Stream.concat(sampled.stream(), rest.stream()).toList();
+        int dependent = runner.dependents().count();
         long version = logbook.context().version();
         logbook.note("%s%,d of %,d queries to run, %,d of them distinct."
                 .formatted(
                         version == BatchContext.NO_VERSION ? "" : "Version " + version + ": ",
-                        all.size(),
+                        all.size() + dependent,
                         night.names().size(),
-                        EqualQueries.countDistinct(all)));
-        CompletableFuture.allOf(sampleRun, dispatcher.submit(rest)).join();
-        if (!all.isEmpty()) {
+                        EqualQueries.countDistinct(all) + dependent));
+        runner.dependents()
+                .runBeside(CompletableFuture.allOf(sampleRun, dispatcher.submit(rest)), this::startDependents);
+        if (all.size() + dependent > 0) {
             logbook.add(engine.takeUsage());
         }
+    }
+
+    /** A query that was put off while its published result was being judged is judged now. */
+    private CompletableFuture<Void> startDependents(List<PendingQuery> ready) {
+        var checked = new ConcurrentLinkedQueue<PendingQuery>();
+        BackgroundThreads.forEach(ready, DEPENDENTS_AT_ONCE, query -> {
+            if (!runner.adopt(query)) {
+                runner.check(query).ifPresent(checked::add);
+            }
+        });
+        return dispatcher.submit(List.copyOf(checked));
     }
 
     /** Enters the published results and the queries that cannot run in the log, and returns the others. */

@@ -114,13 +114,17 @@ public final class NightRegistry {
         return List.copyOf(nightsByPlace.values());
     }
 
+    public synchronized Optional<RunningNight> runningIn(String place) {
+        return Optional.ofNullable(nightsByPlace.get(place));
+    }
+
     /** A client asks about its night from another thread, so the question may overtake it. */
     public synchronized Optional<RunningNight> await(String place, Duration wait) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + wait.toNanos();
         while (!nightsByPlace.containsKey(place) && deadlineNanos - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
         }
-        return Optional.ofNullable(nightsByPlace.get(place));
+        return runningIn(place);
     }
 
     /** The night that runs in this place, or that is about to be taken over. */
@@ -141,7 +145,7 @@ public final class NightRegistry {
                 }
             }
         }
-        return await(place, Duration.ZERO);
+        return runningIn(place);
     }
 
     /**

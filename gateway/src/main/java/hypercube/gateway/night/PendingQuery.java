@@ -14,7 +14,7 @@ public record PendingQuery(String name, String sql, Optional<String> digest, dou
     }
 
     /** The first-level folder. Files outside any folder count as one analyst's. */
-    static String analystOf(String name) {
+    public static String analystOf(String name) {
         return name.contains("/") ? name.substring(0, name.indexOf('/')) : ".";
     }
 

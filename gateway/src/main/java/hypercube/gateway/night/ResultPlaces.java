@@ -2,6 +2,8 @@ package hypercube.gateway.night;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.result.ResultPublisher;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -14,6 +16,13 @@ import java.util.stream.Stream;
 record ResultPlaces(NavigableSet<String> names) {
     private static final Pattern NO_PLAIN_PATH =
             Pattern.compile("(^|/)\\.{0,2}(/|\\z)|^" + Pattern.quote(EpochFence.FOLDER) + "(/|\\z)");
+
+    /** Whether a name leads to a place below the night's folder where nothing but a published result can have a report. */
+    static boolean canHoldResult(String name) {
+        return !NO_PLAIN_PATH.matcher(name).find()
+                && GatewayFiles.canName(name)
+                && Stream.of(name.split("/")).noneMatch(ResultPublisher::holdsDrafts);
+    }
 
     /** The places in which a published result matters to the night. */
     Set<String> withFoldersAbove() {

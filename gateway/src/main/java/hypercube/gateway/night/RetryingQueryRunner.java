@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /**
  * Takes single queries to their end, whatever fails on the way. The published folder is the only proof that a query is
@@ -31,6 +32,7 @@ final class RetryingQueryRunner {
     private final BatchLog logbook;
     private final RetryPolicy patience;
     private final ResultCopier copier;
+    private final DependentQueries dependents;
     private final boolean share;
     private final String submission;
     private final CompletableFuture<CodedFailure> stopped;
@@ -48,6 +50,7 @@ final class RetryingQueryRunner {
         this.logbook = logbook;
         this.patience = new RetryPolicy(Duration.ofSeconds(terms.patienceSeconds()), logbook.clock());
         this.copier = new ResultCopier(out, engine);
+        this.dependents = new DependentQueries(logbook);
         this.share = terms.share();
         this.submission = terms.id();
         this.stopped = stopped;
@@ -56,6 +59,11 @@ final class RetryingQueryRunner {
     /** Why no query should be started any more. */
     Optional<CodedFailure> halt() {
         return Optional.ofNullable(stopped.getNow(null)).or(patience::halt);
+    }
+
+    /** Has the queries that were put off because they read a result which was not complete. */
+    DependentQueries dependents() {
+        return dependents;
     }
 
     void stopRuns(CodedFailure why) {
@@ -107,6 +115,14 @@ final class RetryingQueryRunner {
     }
 
     private <T> Optional<T> persist(PendingQuery task, Callable<T> step) {
+        try {
+            return retry(task, step);
+        } finally {
+            dependents.wake();
+        }
+    }
+
+    private <T> Optional<T> retry(PendingQuery task, Callable<T> step) {
         var failures = new ArrayList<CodedFailure>();
         while (halt().isEmpty()) {
             CodedFailure failure;
@@ -115,6 +131,11 @@ final class RetryingQueryRunner {
                 patience.succeeded();
                 return Optional.of(result);
             } catch (Exception thrown) {
+                var pending = ExceptionUtils.throwableOfType(thrown, ResultPendingException.class);
+                if (pending != null) {
+                    dependents.putOff(task, pending.query());
+                    break;
+                }
                 failure = CodedFailure.of(thrown);
             }
             if (failure.code() == ErrorCode.GATEWAY_UNAVAILABLE
@@ -170,7 +191,7 @@ final class RetryingQueryRunner {
                 logbook.nameRunaway(task.name());
             }
             patience.ranFor(timeAdmitted(ledger));
-            throw failure.exception();
+            throw failure.exception(thrown);
         } finally {
             runsInFlight.remove(id);
         }
@@ -216,7 +237,8 @@ final class RetryingQueryRunner {
     private CodedException notKept(PendingQuery task, String what) {
         return new CodedException(
                 ErrorCode.OUTPUT_EXISTS,
-                "%s/%s holds %s. Remove it, and run the night again.".formatted(out, task.name(), what));
+                "%s/%s holds %s. Remove it and run the night again, or choose another --out or --name."
+                        .formatted(out, task.name(), what));
     }
 
     private String contextOf(PendingQuery task) {

@@ -47,6 +47,17 @@ public final class RunningNight {
         return runner().map(BatchRunner::progress).orElse(NightProgress.BEGINNING);
     }
 
+    public boolean hasQuery(String name) {
+        return submission.queries().containsKey(name)
+                || submission.options().unreadable().containsKey(name);
+    }
+
+    /** Whether the night has published that query's result, or has found it published and accepted it. */
+    public boolean hasCompleted(String query) {
+        return runner().filter(running -> running.logbook().statusOf(query) == BatchQueryRecord.Status.COMPLETE)
+                .isPresent();
+    }
+
     /** Whether the submission with this id has begun the night, or follows it. */
     public boolean answers(String id) {
         return submission.options().id().equals(id) || clients.contains(id);

@@ -55,7 +55,7 @@ public record ResultFiles(
     /** Runs the query. Files go to {@code scratch}, which is made only if one is needed. */
     public static ResultFiles of(Dataset<?> query, Path scratch, int firstRows) throws IOException {
         var settings = query.sparkSession().conf();
-        var format = ResultFormat.of(settings.get(ResultFormat.SETTING, ResultFormat.PARQUET.extension()));
+        var format = ResultFormat.of(query.sparkSession());
         String timeZone = settings.get("spark.sql.session.timeZone");
         StructType schema =
                 format == ResultFormat.CSV ? ColumnNames.distinct(query.schema()) : storable(query.schema());

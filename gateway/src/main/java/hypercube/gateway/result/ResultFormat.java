@@ -6,6 +6,7 @@ import hypercube.core.error.ErrorCode;
 import java.util.Locale;
 import java.util.Optional;
 import org.apache.commons.lang3.EnumUtils;
+import org.apache.spark.sql.SparkSession;
 
 /** The kind of file that a result is written as. */
 public enum ResultFormat {
@@ -22,6 +23,10 @@ public enum ResultFormat {
         return Optional.ofNullable(EnumUtils.getEnumIgnoreCase(ResultFormat.class, name))
                 .orElseThrow(() -> new CodedException(
                         ErrorCode.BAD_OPTION, "%s must be parquet or csv, not '%s'.".formatted(SETTING, name)));
+    }
+
+    public static ResultFormat of(SparkSession session) {
+        return of(session.conf().get(SETTING, PARQUET.extension()));
     }
 
     /** A report without the field is of Parquet files. */

@@ -55,7 +55,7 @@ public final class ResultPublisher implements AutoCloseable {
             throw taken(target);
         }
         for (Path folder = target; folder != null; folder = folder.getParent()) {
-            if (folder.getName().matches("(?s)\\..+\\.drafts")) {
+            if (holdsDrafts(folder.getName())) {
                 throw new CodedException(
                         ErrorCode.BAD_OPTION,
                         "The name %s is kept for another result's drafts, which get deleted. Choose another."
@@ -68,6 +68,11 @@ public final class ResultPublisher implements AutoCloseable {
         this.drafts = new Path(target.getParent(), new Path(null, null, "." + target.getName() + ".drafts"));
         this.mine = new Path(drafts, UUID.randomUUID().toString());
         this.draft = new Path(mine, "result");
+    }
+
+    /** Whether a folder of this name is where results are put together. */
+    public static boolean holdsDrafts(String name) {
+        return name.matches("(?s)\\..+\\.drafts");
     }
 
     public Path scratch() {

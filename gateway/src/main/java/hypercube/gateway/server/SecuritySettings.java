@@ -83,7 +83,8 @@ final class SecuritySettings {
                     .users()
                     .flatMap(users -> users.named(caller))
                     .filter(user -> !user.mayDoAnything())
-                    .ifPresent(analyst -> new AnalysedPlanGuard(analyst, serverContext.pathGuard()).check(analysed));
+                    .ifPresent(analyst ->
+                            new AnalysedPlanGuard(analyst, analyst.name(), serverContext.pathGuard()).check(analysed));
         } catch (CodedException refusal) {
             throw serverContext.audit().refused(caller, "sql", refusal);
         }

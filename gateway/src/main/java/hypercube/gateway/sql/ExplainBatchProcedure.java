@@ -11,6 +11,7 @@ import hypercube.core.error.ErrorCode;
 import hypercube.core.report.BatchPlan;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
+import hypercube.gateway.night.PendingQuery;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.spark.Hypercube;
 import hypercube.spark.foreign.ForeignTables;
@@ -109,8 +110,7 @@ final class ExplainBatchProcedure {
     }
 
     private Object analyse(String name, String sql) {
-        Dataset<Row> query =
-                QueryAnalyzer.analyseForBatch(call, name.substring(0, Math.max(0, name.indexOf('/'))), sql);
+        Dataset<Row> query = QueryAnalyzer.analyseForBatch(call, PendingQuery.analystOf(name), sql);
         queries.put(name, query);
         return query;
     }

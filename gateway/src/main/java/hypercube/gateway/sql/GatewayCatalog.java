@@ -24,6 +24,7 @@ public final class GatewayCatalog extends VersionCatalog implements ProcedureCat
                     QueryProcedures.ALL,
                     NightProcedures.ALL,
                     LayoutProcedures.ALL,
+                    NamedNightProcedures.ALL,
                     StatusProcedures.ALL,
                     StoreProcedures.ALL,
                     BackupProcedures.ALL,
@@ -68,7 +69,12 @@ public final class GatewayCatalog extends VersionCatalog implements ProcedureCat
 
     @Override
     protected Optional<String> analyst() {
-        User user = ServerContext.current().caller(SparkSession.active());
+        return analystOf(SparkSession.active());
+    }
+
+    /** With whose rights this thread reads. Empty for an operator's. */
+    static Optional<String> analystOf(SparkSession session) {
+        User user = ServerContext.current().caller(session);
         return user.mayDoAnything() ? Optional.ofNullable(AUTHOR.get()) : Optional.of(user.name());
     }
 

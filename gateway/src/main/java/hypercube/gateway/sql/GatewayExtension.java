@@ -14,6 +14,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
         VariantGuard.install(extensions);
+        ResultFunctions.install(extensions, session -> {});
         SessionCatalogGuard.refuseAllButViews(extensions);
         return BoxedUnit.UNIT;
     }

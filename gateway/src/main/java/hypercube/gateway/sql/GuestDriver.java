@@ -32,6 +32,7 @@ public final class GuestDriver {
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
         VariantGuard.install(extensions);
+        ResultFunctions.install(extensions, GuestDriver::serve);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());

@@ -2,6 +2,8 @@ package hypercube.gateway.sql;
 
 import static hypercube.gateway.access.UserRole.ANALYST;
 import static hypercube.gateway.sql.GatewayNights.REGISTRY;
+import static hypercube.gateway.sql.NamedNightProcedures.nightsOf;
+import static hypercube.gateway.sql.NamedNightProcedures.ownerFor;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -19,10 +21,13 @@ import hypercube.gateway.night.BatchOptions;
 import hypercube.gateway.night.BatchSummary;
 import hypercube.gateway.night.ClientNightFolder;
 import hypercube.gateway.night.FolderRequest;
+import hypercube.gateway.night.NamedNight;
+import hypercube.gateway.night.NamedNights;
 import hypercube.gateway.night.NightProgress;
 import hypercube.gateway.night.NightSubmission;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.result.ResultFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -36,37 +41,38 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 
-/** The procedures that run, list and cancel nights. A night is known by its {@code out}. */
+/** The procedures that run, list and cancel nights. A night is known by its {@code out}, or by its {@code name}. */
 final class NightProcedures {
     private static final String NIGHT_COLUMNS = "night STRING, notes ARRAY<STRING>";
     private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
     private static final ProcedureParameter OUT = required("out", StringType);
 
+    private static final ProcedureParameter OUT_UNLESS_NAMED = optional("out", StringType);
+    private static final ProcedureParameter NAME = optional("name", StringType);
+
     static final List<Procedure> ALL = List.of(
             new Procedure(
                     "night",
-                    "Runs queries over one version, or what is missing of them, and gives night.json. With detach, it answers once they are accepted.",
+                    "Runs queries over one version, or what is missing of them, and gives night.json. It needs an out or a name. With detach, it answers once they are accepted.",
                     ANALYST,
                     List.of(
                             required("queries", StringType),
-                            OUT,
+                            OUT_UNLESS_NAMED,
                             optional("detach", BooleanType),
-                            optional("options", StringType)),
+                            optional("options", StringType),
+                            NAME),
                     NightProcedures::night),
             new Procedure(
                     "nights",
-                    "Lists the nights that run: an analyst's own, or everybody's for an operator. With out, that one and its notes.",
+                    "Lists the nights that run: an analyst's own, or everybody's for an operator. With out or name, that one and its notes.",
                     ANALYST,
-                    List.of(
-                            optional("out", StringType),
-                            optional("notes_seen", IntegerType),
-                            optional("id", StringType)),
+                    List.of(OUT_UNLESS_NAMED, optional("notes_seen", IntegerType), optional("id", StringType), NAME),
                     NightProcedures::nights),
             new Procedure(
                     "cancel_night",
                     "Stops a night, and gives its last night.json. Its published results stay.",
                     ANALYST,
-                    List.of(OUT),
+                    List.of(OUT_UNLESS_NAMED, NAME),
                     NightProcedures::cancel),
             new Procedure(
                     "night_requests",
@@ -84,14 +90,8 @@ final class NightProcedures {
     private NightProcedures() {}
 
     private static ProcedureResult night(ProcedureCall call) throws Exception {
-        NightSubmission submission = submissionOf(call);
         ServerContext server = call.serverContext();
-        // A night that has begun may only be followed. Any result that it still lacks needs room of its own.
-        if (submission.options().clientFolder() == null
-                && !GatewayFiles.exists(new Path(submission.place(), BatchSummary.FILE))) {
-            server.requireRoomFor(call.user());
-        }
-        server.audit().starting(call.user().name(), "night");
+        NightSubmission submission = submissionOf(call);
         RunningNight night = REGISTRY.submit(
                 submission,
                 () -> new SessionBatchEngine(server, NightSessions.copyOf(call.session(), submission), submission),
@@ -103,34 +103,47 @@ final class NightProcedures {
                         : night.attend(submission.options().id()));
     }
 
+    /** Returns once the night may begin, and its start is in the audit log. A refused one gets no folder. */
     private static NightSubmission submissionOf(ProcedureCall call) throws IOException {
-        var night = new NightSubmission(
-                call.user().name(),
-                RequestToken.ofThisThread(),
-                StringUtils.stripEnd(call.text("out"), "/"),
-                placeOf(call),
-                ExplainBatchProcedure.textsByName(call),
-                json(call, "options", "{}", BatchOptions.class),
-                NightSessions.describe(call.session()),
-                call.flag("detach"));
-        if (night.queries().isEmpty() && night.options().unreadable().isEmpty()) {
+        Optional<String> name = nameOf(call);
+        Optional<String> known = findPlace(call);
+        Map<String, String> queries = ExplainBatchProcedure.textsByName(call);
+        BatchOptions options = json(call, "options", "{}", BatchOptions.class);
+        NightSubmission.Session session = NightSessions.describe(call.session());
+        boolean detach = call.flag("detach");
+        if (queries.isEmpty() && options.unreadable().isEmpty()) {
             throw call.bad("queries", "must hold a query");
         }
-        if (night.detached() && night.options().clientFolder() != null) {
-            throw call.bad("detach", "needs a folder that the cluster writes");
+        if ((detach || name.isPresent()) && options.clientFolder() != null) {
+            throw call.bad(detach ? "detach" : "name", "needs a folder that the cluster writes");
         }
-        if (night.detached() && !night.session().repeatable() && REGISTRY.keepsNights()) {
+        if (detach && !session.repeatable() && REGISTRY.keepsNights()) {
             throw call.bad(
                     "detach",
                     "needs a session without temporary views, variables or functions, which the next gateway would lack");
         }
-        return night;
+        if (name.isPresent() && ResultFormat.of(call.session()) != ResultFormat.PARQUET) {
+            throw call.bad("name", "keeps only Parquet. For CSV files, write out a query over results(...)");
+        }
+        // A night that has begun may only be followed. Any result that it still lacks needs room of its own.
+        if (options.clientFolder() == null
+                && (known.isEmpty() || !GatewayFiles.exists(new Path(known.get(), BatchSummary.FILE)))) {
+            call.serverContext().requireRoomFor(call.user());
+        }
+        call.serverContext().audit().starting(call.user().name(), "night");
+        String place = name.isPresent()
+                ? nightsOf(call).open(ownerFor(call), name.get()).place()
+                : known.orElseThrow();
+        String out = name.isPresent() ? place : StringUtils.stripEnd(call.text("out"), "/");
+        return new NightSubmission(
+                call.user().name(), RequestToken.ofThisThread(), out, place, queries, options, session, detach);
     }
 
     private static ProcedureResult nights(ProcedureCall call) throws IOException {
-        Optional<String> place =
-                call.find("out", String.class).isPresent() ? Optional.of(placeOf(call)) : Optional.empty();
-        long seen = place.isPresent() ? call.number("notes_seen", 0, 0, Integer.MAX_VALUE) : Long.MAX_VALUE;
+        boolean asksForOne = call.find("out", String.class).isPresent()
+                || call.find("name", String.class).isPresent();
+        Optional<String> place = asksForOne ? Optional.of(findPlace(call).orElse("")) : Optional.empty();
+        long seen = asksForOne ? call.number("notes_seen", 0, 0, Integer.MAX_VALUE) : Long.MAX_VALUE;
         return ProcedureResult.rows(
                 "out STRING, id STRING, owner STRING, detached BOOLEAN, progress DOUBLE, activity STRING, notes ARRAY<STRING>",
                 REGISTRY.all().stream()
@@ -157,11 +170,12 @@ final class NightProcedures {
         var why = new CodedFailure(
                 ErrorCode.CANCELLED,
                 "The night was cancelled by %s. Run the same command again to go on.".formatted(caller));
-        Optional<RunningNight> running = REGISTRY.find(placeOf(call));
+        String where = nameOf(call).map(name -> "under the name " + name).orElseGet(() -> "in " + call.text("out"));
+        var none = new CodedException(ErrorCode.BAD_OPTION, "No night is running " + where + ".");
+        String place = findPlace(call).orElseThrow(() -> none);
+        Optional<RunningNight> running = REGISTRY.find(place);
         if (running.isEmpty()) {
-            BatchSummary last = REGISTRY.cancelEnded(placeOf(call), why)
-                    .orElseThrow(() -> new CodedException(
-                            ErrorCode.BAD_OPTION, "No night is running in " + call.text("out") + "."));
+            BatchSummary last = REGISTRY.cancelEnded(place, why).orElseThrow(() -> none);
             return ProcedureResult.row(NIGHT_COLUMNS, Json.write(last), List.of());
         }
         RunningNight night = running.get();
@@ -174,7 +188,7 @@ final class NightProcedures {
         // Its client may have left just before.
         BatchSummary summary = night.clientFolder().isPresent()
                 ? ended
-                : REGISTRY.cancelEnded(placeOf(call), why).orElse(ended);
+                : REGISTRY.cancelEnded(place, why).orElse(ended);
         call.serverContext()
                 .audit()
                 .did(caller, "cancel_night", Map.of("out", night.submission().place()));
@@ -212,6 +226,23 @@ final class NightProcedures {
     private static boolean maySee(ProcedureCall call, RunningNight night) {
         return call.user().mayDoAnything()
                 || night.submission().user().equals(call.user().name());
+    }
+
+    /** Empty if the call has an {@code out} instead. */
+    private static Optional<String> nameOf(ProcedureCall call) {
+        Optional<String> name = call.find("name", String.class);
+        if (name.isPresent() == call.find("out", String.class).isPresent()) {
+            throw call.bad("out", "or name must be given, but not both");
+        }
+        return name.map(NamedNights::requireName);
+    }
+
+    /** Empty if the call has a name that no night has yet. */
+    private static Optional<String> findPlace(ProcedureCall call) throws IOException {
+        Optional<String> name = nameOf(call);
+        return name.isPresent()
+                ? nightsOf(call).find(ownerFor(call), name.get()).map(NamedNight::place)
+                : Optional.of(placeOf(call));
     }
 
     private static String placeOf(ProcedureCall call) throws IOException {

@@ -68,6 +68,7 @@ final class NightSessions {
         SQLConf conf = session.sessionState().conf();
         night.session().settings().forEach(conf::setConfString);
         conf.setConfString(ServerContext.CALLER, night.user());
+        conf.setConfString(GatewayNights.PLACE, night.place());
         conf.setConfString("spark.hypercube.share", night.options().share().toString());
         List<String> namespace = night.session().namespace();
         return session.withActive(() -> {

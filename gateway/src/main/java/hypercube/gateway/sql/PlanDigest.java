@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import hypercube.gateway.result.KeptResult;
 import hypercube.spark.fixes.ImplicitCast;
 import hypercube.spark.foreign.ForeignTables;
 import java.time.ZoneOffset;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.UnionLoop;
@@ -111,6 +113,10 @@ sealed class PlanDigest permits ProvenanceDigest {
         if (part instanceof DataSourceV2Relation scan) {
             String snapshot = scan.table().properties().get(SNAPSHOT);
             return snapshot != null && scan.options().isEmpty() && add(snapshot) && add(scan.output());
+        }
+        Optional<KeptResult> kept = KeptResult.scannedBy(part);
+        if (kept.isPresent()) {
+            return add(kept.get().run()) && add(((LogicalPlan) part).output());
         }
         return part instanceof Product node && !varies(node) && addFieldsOf(node);
     }

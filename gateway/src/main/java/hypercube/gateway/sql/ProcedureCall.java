@@ -3,11 +3,13 @@ package hypercube.gateway.sql;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.User;
+import hypercube.gateway.night.NamedNights;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.classic.SparkSession;
@@ -60,10 +62,20 @@ record ProcedureCall(
     /** A path or URL that the caller may use. */
     Path place(String name) {
         try {
-            return serverContext.pathGuard().resolve(user, text(name));
+            User writer = isInOwnNamedNight(text(name)) ? User.operator(user.name()) : user;
+            return serverContext.pathGuard().resolve(writer, text(name));
         } catch (CodedException e) {
             throw serverContext.audit().refused(user.name(), procedure.name(), e);
         }
+    }
+
+    /** A named night writes where its analyst may not. Its session takes no client's calls, and it has checked the names. */
+    private boolean isInOwnNamedNight(String url) {
+        return GatewayNights.placeOf(session)
+                .filter(place -> url.startsWith(place + "/"))
+                .flatMap(place ->
+                        Failable.get(() -> NamedNights.of(serverContext.conf())).at(place))
+                .isPresent();
     }
 
     CodedException bad(String name, String why) {

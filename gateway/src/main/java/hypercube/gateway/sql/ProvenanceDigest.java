@@ -7,10 +7,12 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import hypercube.gateway.night.Provenance;
 import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.result.KeptResult;
 import hypercube.spark.foreign.ForeignTables;
 import hypercube.spark.foreign.TableState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -121,7 +123,10 @@ final class ProvenanceDigest extends PlanDigest {
     }
 
     private boolean addLeaf(LogicalPlan leaf) {
-        if (leaf instanceof TableState table) {
+        Optional<KeptResult> kept = KeptResult.scannedBy(leaf);
+        if (kept.isPresent()) {
+            return addChangeable(kept.get().run()) && addColumnsOf(leaf);
+        } else if (leaf instanceof TableState table) {
             followsFromText &= table.isPinned();
             return add(table.id()) && addColumnsOf(table);
         } else if (leaf instanceof DataSourceV2Relation scan) {

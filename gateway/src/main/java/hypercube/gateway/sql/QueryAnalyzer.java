@@ -24,7 +24,7 @@ import org.apache.spark.sql.internal.SQLConf;
 final class QueryAnalyzer {
     private static final int NEAR_NAMES = 3;
 
-    /** No user can have this name, so no results are theirs to read. */
+    /** No user can have this name, so no path is theirs to read. */
     private static final User BATCH_AUTHOR = new User("The author of a night's query", UserRole.ANALYST, 0, 0);
 
     private QueryAnalyzer() {}
@@ -52,7 +52,8 @@ final class QueryAnalyzer {
         withoutHints.setConfString(SQLConf.DISABLE_HINTS().key(), "true");
         Dataset<Row> query = SQLConf.withExistingConf(
                 withoutHints, () -> GatewayCatalog.readingFor(author, () -> analyse(call.session(), parsed)));
-        var guard = new AnalysedPlanGuard(BATCH_AUTHOR, call.serverContext().pathGuard());
+        var guard =
+                new AnalysedPlanGuard(BATCH_AUTHOR, author, call.serverContext().pathGuard());
         audited(call, () -> guard.check(query.queryExecution().analyzed()));
         return query;
     }

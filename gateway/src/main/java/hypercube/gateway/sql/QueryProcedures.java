@@ -17,6 +17,7 @@ import hypercube.gateway.page.NetworkPage;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.gateway.result.ColumnNames;
+import hypercube.gateway.result.KeptResult;
 import hypercube.gateway.result.PrintableRows;
 import hypercube.gateway.result.ResultFiles;
 import hypercube.gateway.result.ResultFormat;
@@ -31,6 +32,7 @@ import hypercube.spark.runtime.scope.PlanningLimit;
 import hypercube.store.catalog.ReplacedTables;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Supplier;
@@ -128,8 +130,20 @@ final class QueryProcedures {
                     if (!notes.isEmpty()) {
                         run.query().note(TrackedQuery.NOTES, notes);
                     }
+                    noteResultsRead(run, query);
                     return body.answer(call, run, query);
                 }));
+    }
+
+    /** So a report tells which nights were compared. */
+    private static void noteResultsRead(QueryLifecycle run, Dataset<Row> query) {
+        var read = KeptResult.allIn(query.queryExecution().analyzed()).stream()
+                .map(result -> Map.of("query", result.query(), "night", result.night()))
+                .distinct()
+                .toList();
+        if (!read.isEmpty()) {
+            run.query().note("results_read", read);
+        }
     }
 
     /** A night announces each of its queries with {@code expect}, and runs it for an {@code analyst}. */

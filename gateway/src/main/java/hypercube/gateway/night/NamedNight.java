@@ -1,0 +1,43 @@
+package hypercube.gateway.night;
+
+import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.result.KeptResult;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * A night whose folder the store keeps. A name may be used again once its night has expired, but a folder never is.
+ *
+ * @param owner the analyst who began it, or {@link NamedNights#OPERATORS}
+ * @param begunEpochMillis orders the nights, and stays the same when one is resumed
+ */
+public record NamedNight(String owner, String name, long begunEpochMillis, Path folder) {
+    public static final Comparator<NamedNight> LATEST_FIRST = Comparator.comparingLong(NamedNight::begunEpochMillis)
+            .thenComparing(night -> night.folder().toString())
+            .reversed();
+
+    /** The one analyst who may read a query's result. In an operator's night that is its author, who may be no user. */
+    public String readerOf(String query) {
+        return owner.equals(NamedNights.OPERATORS) ? PendingQuery.analystOf(query) : owner;
+    }
+
+    /** Empty unless the query's result has been published. */
+    public Optional<KeptResult> resultOf(String query) throws IOException {
+        var result = new Path(folder + "/" + query);
+        return ResultPlaces.canHoldResult(query) && GatewayFiles.exists(new Path(result, NightFolder.REPORT))
+                ? Optional.of(KeptResult.at(result, query, name, readerOf(query)))
+                : Optional.empty();
+    }
+
+    /** Empty if the night never got as far as choosing its version. */
+    public Optional<BatchSummary> log() throws IOException {
+        return new ClusterNightFolder(place(), place(), false).log();
+    }
+
+    /** As in its {@link NightSubmission}. */
+    public String place() {
+        return folder.toString();
+    }
+}

@@ -1,0 +1,371 @@
+package hypercube.gateway.sql;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.night.NamedNights;
+import hypercube.store.Backup;
+import hypercube.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Named nights in the embedded store: reading their results, comparing them, chaining them and expiring them. */
+@Tag("slow")
+class ResultsTest {
+    private static final String FAILING = "SELECT raise_error('no')";
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession session;
+
+    @BeforeAll
+    static void start() throws IOException {
+        System.setProperty("spark.master", "local[2]");
+        session = SessionFactory.embedded(home);
+        session.conf().set("spark.sql.planChangeValidation", true);
+        load("1,2\n2,3\n3,1\n");
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @BeforeEach
+    void forgetNights() throws IOException {
+        FileUtils.deleteDirectory(home.resolve("store/named-nights").toFile());
+    }
+
+    @Test
+    void readsTheLatestNightThatHasTheResult() {
+        night("b", Map.of("ada/x", "SELECT 1 n", "ada/y", "SELECT 10 n"));
+        night("a", Map.of("ada/x", "SELECT 2 n", "ada/y", FAILING));
+        assertEquals("2", rows("FROM results('ada/x')"));
+        assertEquals("1", rows("FROM results('ada/x', night => 'b')"));
+        assertEquals("10", rows("FROM results('ada/y')"));
+        assertEquals("2,2", rows("""
+                WITH x(m) AS (FROM results('ada/x'))
+                SELECT r.k, results.n FROM results('ada/x') r(k), results('ada/x') results WHERE k IN (FROM x)"""));
+        assertTrue(failureOf("FROM results('ada/y', night => 'a')").message().contains("RESULT_NOT_FOUND"));
+        assertEquals(
+                "a,ada/y,failed b,ada/y,complete",
+                rows(session.sql("CALL list_results(query => 'ada/y')").select("night", "query", "status")));
+
+        night("b", Map.of("ada/x", "SELECT 1 n"));
+        assertEquals("2", rows("FROM results('ada/x')"), "a resumed night keeps its place");
+    }
+
+    @Test
+    void aFailedNightOrAReloadMakesNoOldRowNew() throws IOException {
+        String busy = "SELECT src, count(*) n FROM pay GROUP BY src HAVING count(*) >= 2";
+        load("1,2\n1,3\n2,1\n2,3\n3,1\n");
+        night("monday", Map.of("ada/busy", busy));
+        assertEquals("1,2,new 2,2,new", rows("FROM result_changes('ada/busy', key => array('src'))"));
+        night("tuesday", Map.of("ada/busy", FAILING));
+        load("1,2\n1,3\n1,4\n2,1\n3,1\n3,2\n");
+        night("wednesday", Map.of("ada/busy", busy));
+        assertEquals("1,3,continuing 2,2,gone 3,2,new", rows("FROM result_changes('ada/busy', key => array('SRC'))"));
+        assertEquals(
+                "1,2,continuing 2,2,new 3,2,gone",
+                rows("FROM result_changes('ada/busy', 'src', night => 'monday', previous => 'wednesday')"));
+        assertEquals(
+                "3,1 3,2",
+                rows(
+                        "SELECT src, dst FROM result_changes('ada/busy', 'src') JOIN pay USING (src) WHERE change = 'new'"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            VALUES (1), (1), (2), (2) t(k)          | VALUES (1), (1), (1), (3), (3) t(k)    | 'k'  | 1,continuing 1,continuing 1,continuing 2,gone 2,gone 3,new 3,new
+            VALUES (1, NULL), (NULL, 1) t(a, b)     | VALUES (1, NULL), (NULL, NULL) t(a, b) | NULL | 1,null,continuing null,1,gone null,null,new
+            VALUES (double('NaN')), (-0d), (1d) t(k) | VALUES (double('NaN')), (0d) t(k)     | NULL | 0.0,continuing 1.0,gone NaN,continuing
+            SELECT array(-0f, float('NaN')) k, 1 v  | SELECT array(0f, float('NaN')) k, 2 v  | 'k'  | ArraySeq(0.0, NaN),2,continuing
+            SELECT map(1, 2, 3, 4) k                | VALUES (map(3, 4, 1, 2)), (map(1, 4)) t(k) | NULL | Map(1 -> 4),new Map(3 -> 4, 1 -> 2),continuing
+            SELECT array(struct(map(1, map(2, 3, 4, 5)) m)) k | SELECT array(struct(map(1, map(4, 5, 2, 3)) m)) k | NULL | ArraySeq([Map(1 -> Map(4 -> 5, 2 -> 3))]),continuing
+            SELECT parse_json('[1, 2]') k           | SELECT parse_json(j) k FROM VALUES ('[1,2]'), ('3') t(j) | NULL | 3,new [1,2],continuing
+            SELECT 'ada' COLLATE UTF8_LCASE k       | SELECT 'ADA' COLLATE UTF8_LCASE k      | NULL | ADA,continuing
+            SELECT 1 k WHERE false                  | SELECT 1 k                             | NULL | 1,new
+            SELECT 1 k                              | SELECT 1 k WHERE false                 | NULL | 1,gone
+            VALUES (1, 'x'), (2, 'y') t(k, old)     | SELECT 7 extra, 1L K                   | NULL | 7,1,continuing null,2,gone
+            VALUES (1.50), (2.25), (2.20) t(k)      | VALUES (1.5), (2.3) t(k)               | NULL | 1.50,continuing 2.20,gone 2.25,gone 2.30,new
+            VALUES (1d), (2d), (2.5d) t(k)          | VALUES (1) t(k)                        | NULL | 1,continuing 2,gone null,gone
+            VALUES (1), (2) t(k)                    | VALUES ('1'), ('x') t(k)               | NULL | 1,continuing 2,gone x,new
+            VALUES ('1'), ('x') t(k)                | VALUES (1) t(k)                        | NULL | 1,continuing null,gone
+            SELECT 1 k, array(1) v                  | SELECT 2 k, DATE'2026-03-02' v         | 'k'  | 1,null,gone 2,2026-03-02,new
+            SELECT 1 `a.b`, 2 c0, 3 change, NULL n  | SELECT 1 `a.b`, 4 c0, 5 change, NULL n | array('a.b', 'n') | 1,4,5,null,continuing
+            """)
+    void comparesAnyResults(String before, String now, String key, String expected) {
+        night("before", Map.of("q", before));
+        night("now", Map.of("q", now));
+        var changes = session.sql("FROM result_changes('q', key => %s)".formatted(key));
+        assertEquals(expected, rows(changes));
+        assertEquals("change", changes.columns()[changes.columns().length - 1]);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            FROM result_changes('ada/q', 'other')             | ada/q of the night now has no column `other`
+            FROM result_changes('ada/q', 'added')             | ada/q of the night before has no column `added`
+            FROM result_changes('ada/q', 'k')                 | is ARRAY<INT> in
+            FROM result_changes('ada/q', array())             | the names of columns
+            FROM result_changes('ada/q', array('k', NULL))    | the names of columns
+            FROM result_changes('ada/q', previous => 'never') | RESULT_NOT_FOUND
+            FROM results(NULL)                                | a query's name
+            FROM results('ada/q', night => 7)                 | a name in quotes
+            FROM results('ada/q', string(current_date()))     | a constant
+            FROM results('ada/../ada/q')                      | RESULT_NOT_FOUND
+            FROM results('ada')                               | RESULT_NOT_FOUND
+            CALL night('{}', name => 'n')                     | must hold a query
+            CALL night('{}', name => '../n')                  | cannot name a night
+            CALL night('{}', 'out', name => 'n')              | not both
+            CALL expire_nights(keep => 0)                     | must be from 1
+            CALL drop_night('never')                          | no night
+            """)
+    void refusesBadInputAndChangesNothing(String sql, String reason) throws IOException {
+        night("before", Map.of("ada/q", "SELECT 1 k"));
+        night("now", Map.of("ada/q", "SELECT array(1) k, 2 added"));
+        var failure = failureOf(sql);
+        assertEquals(2, failure.exitCode());
+        assertTrue(failure.message().contains(reason), failure.message());
+        assertEquals(2, foldersOfNights().size());
+    }
+
+    @Test
+    void aResultOfManyFilesIsReadWholeOrNotAtAll() throws IOException {
+        night("n", Map.of("big", "SELECT id, sha2(string(id), 256) FROM range(0, 400000, 1, 4)"));
+        Dataset<Row> built = session.sql("SELECT count(*), sum(id) FROM results('big')");
+        assertEquals("400000,79999800000", rows("SELECT count(*), sum(id) FROM results('big')"));
+
+        Files.delete(foldersOfNights().get(0).resolve("big/part-00002.parquet"));
+        assertEquals(ErrorCode.CORRUPT_STORE, failureOf("FROM results('big')").code());
+        assertThrows(Exception.class, built::collectAsList);
+    }
+
+    @Test
+    void aQueryKeepsItsResultWhileNightsComeAndExpire() {
+        night("one", Map.of("q", "SELECT 1 n"));
+        Dataset<Row> built = session.sql("FROM results('q')");
+        session.sql("CALL drop_night('one')");
+        assertTrue(failureOf("FROM results('q')").message().contains("RESULT_NOT_FOUND"));
+        night("one", Map.of("q", "SELECT 2 n"));
+        assertEquals("1", rows(built));
+        var mixed = assertThrows(CodedException.class, () -> built.union(session.sql("FROM results('q')")));
+        assertEquals(ErrorCode.TABLE_CHANGED, mixed.code());
+
+        session.sql("CALL expire_nights(keep => 1, grace_hours => 0)");
+        assertThrows(Exception.class, () -> built.where("n > 0").collectAsList());
+        assertEquals("2", rows("FROM results('q')"));
+    }
+
+    @Test
+    void expiryKeepsWhatTheNextComparisonNeeds() throws IOException {
+        night("n1", Map.of("a", "SELECT 1", "b", "SELECT 1", "retired", "SELECT 1"));
+        night("n2", Map.of("a", "SELECT 2", "b", "SELECT 2"));
+        night("n3", Map.of("a", "SELECT 3", "b", FAILING));
+        night("n4", Map.of("a", "SELECT 4", "b", FAILING));
+        night("n5", Map.of("a", "SELECT 5", "b", "SELECT 5"));
+        assertEquals("", rows("CALL expire_nights(keep => 1, older_than_hours => 1)"));
+        assertEquals("n1,admin n3,admin", rows("CALL expire_nights(keep => 1)"));
+        assertEquals(5, foldersOfNights().size());
+        assertEquals("", rows("CALL expire_nights(keep => 1, grace_hours => 0)"));
+        assertEquals(3, foldersOfNights().size());
+    }
+
+    @Test
+    void nightsThatBeginTogetherShareOneFolder() throws IOException {
+        var nights = new NamedNights(
+                new org.apache.hadoop.fs.Path(home.resolve("race").toUri()));
+        for (int round = 0; round < 20; round++) {
+            String name = "n" + round;
+            var opened = IntStream.range(0, 8)
+                    .parallel()
+                    .mapToObj(any -> Failable.get(() -> nights.open("ada", name)))
+                    .distinct()
+                    .toList();
+            assertEquals(List.of(nights.open("ada", name)), opened);
+        }
+        assertEquals(20, nights.of("ada").size());
+    }
+
+    @Test
+    void queriesOfANightReadEachOthersResults() throws IOException {
+        night("monday", Map.of("a/mules", "SELECT 1L id", "a/broken", "SELECT 1"));
+        session.sql("CREATE OR REPLACE VIEW mules AS FROM results('a/mules')");
+        var queries = new TreeMap<>(Map.of(
+                "a/0-score", "SELECT sum(id) FROM results('a/1-trace') JOIN mules USING (id)",
+                "a/1-trace", "SELECT id FROM result_changes('a/mules', 'id') WHERE change = 'new'",
+                "a/mules", "FROM range(1, 4)",
+                "a/yesterday", "FROM results('a/mules', night => 'monday')",
+                "a/broken", FAILING,
+                "b/after", "FROM results('a/broken')",
+                "b/later", "FROM results('b/after')",
+                "c/x", "FROM results('c/y')",
+                "c/y", "FROM results('c/x')",
+                "c/self", "FROM results('c/self', night => 'tuesday')"));
+        String failed = "a/broken b/after b/later c/self c/x c/y";
+        Map<String, String> errors = errorsIn(night("tuesday", queries));
+        assertEquals(failed, String.join(" ", errors.keySet()));
+        assertEquals("It reads the result of b/after, which has failed.", errors.get("b/later"));
+        assertTrue(Stream.of("c/self", "c/x", "c/y")
+                .allMatch(name -> errors.get(name).contains("circle")));
+        assertEquals("5", rows("FROM results('a/0-score')"));
+        assertEquals("1", rows("FROM results('a/yesterday')"));
+
+        queries.put("a/broken", "SELECT 7");
+        assertEquals(
+                "[c/self, c/x, c/y]",
+                errorsIn(night("tuesday", queries)).keySet().toString());
+        assertEquals("7", rows("FROM results('b/later')"));
+
+        queries.put("a/broken", "SELECT 8");
+        assertEquals(
+                failed, String.join(" ", errorsIn(night("tuesday", queries)).keySet()));
+        FileUtils.deleteDirectory(foldersOfNights().get(1).resolve("a/broken").toFile());
+        assertTrue(errorsIn(night("tuesday", queries)).get("b/after").contains("may be outdated"));
+    }
+
+    @Test
+    void aNightWithoutANameDoesNotTakeAnEarlierResultForItsOwn() {
+        night("monday", Map.of("x", "SELECT 1", "z", "SELECT 1"));
+        String queries = Json.write(Map.of("x", "SELECT 2", "y", "FROM results('x')", "w", "FROM results('z')"));
+        String log = session.sql("CALL night(:queries, 'unnamed')", Map.of("queries", queries))
+                .first()
+                .getString(0);
+        Map<String, String> errors = errorsIn(Json.read(log, JsonNode.class));
+        assertEquals("[y]", errors.keySet().toString());
+        assertTrue(errors.get("y").contains("--name"));
+    }
+
+    @Test
+    void aBackupHasTheNightsThatHaveNotExpired(@TempDir Path folder) throws IOException {
+        night("dropped", Map.of("q", "SELECT 0"));
+        session.sql("CALL drop_night('dropped')");
+        night("kept", Map.of("_a b/.q", "SELECT 1"));
+        Path night = foldersOfNights().get(1);
+        session.sql("CALL backup(:out)", Map.of("out", folder + "/backup"));
+        var backup = Backup.at(folder + "/backup", new Configuration());
+        Store.at(folder + "/restored", new Configuration()).restore(backup, Optional.empty());
+
+        Path restored = folder.resolve("restored/named-nights/admin");
+        assertEquals(
+                List.of(night.getFileName().toString()),
+                List.of(restored.toFile().list()));
+        for (String file : List.of("night.json", "_a b/.q/_report.json", "_a b/.q/part-00000.parquet")) {
+            assertEquals(
+                    -1,
+                    Files.mismatch(
+                            night.resolve(file),
+                            restored.resolve(night.getFileName()).resolve(file)));
+        }
+
+        Store.at(folder + "/cluster", new Configuration()).takeOver(folder + "/restored");
+        assertTrue(Files.exists(folder.resolve("cluster/named-nights/admin/" + night.getFileName() + "/_a b/.q")));
+
+        Path archive = folder.resolve("backup/night-archives/admin@" + night.getFileName() + ".zip");
+        Files.write(archive, new byte[] {1}, StandardOpenOption.APPEND);
+        Store other = Store.at(folder + "/other", new Configuration());
+        var damage = assertThrows(CodedException.class, () -> other.restore(backup, Optional.empty()));
+        assertEquals(ErrorCode.CORRUPT_FILE, damage.code());
+        assertFalse(Files.exists(folder.resolve("other/named-nights")));
+    }
+
+    @Test
+    void tableFunctionsAndCallsTakeParametersAndVariables() throws IOException {
+        load("1,2\n2,3\n3,1\n");
+        var own = session.newSession();
+        Map.of("t", "0.5", "most", "2", "q", "{\"p\": \"SELECT 4\"}", "n", "bound")
+                .forEach((name, value) -> own.conf().set("spark.hypercube.param." + name, value));
+        own.sql("CALL night(:q, name => :n)");
+        assertEquals("4", rows(own.sql("FROM results('p', night => :n)")));
+        assertEquals("1 2", rows(own.sql("""
+                SELECT length FROM paths(TABLE(SELECT *, 10 - src AS amount FROM pay), 'src', 'dst',
+                  from => 1, max_length => :most, amount => 'amount', tolerance => :t)""")));
+
+        own.sql("DECLARE account = 1");
+        own.sql(
+                "CREATE TEMP VIEW trace AS SELECT accounts[1] FROM paths(TABLE(pay), 'src', 'dst', 1, 1, from => account)");
+        assertEquals("2", rows(own.sql("FROM trace")));
+        own.sql("SET VAR account = 2");
+        assertEquals("3", rows(own.sql("FROM trace")));
+    }
+
+    private static JsonNode night(String name, Map<String, String> queries) {
+        var arguments = Map.<String, Object>of("queries", Json.write(queries), "name", name);
+        return Json.read(
+                session.sql("CALL night(:queries, name => :name)", arguments)
+                        .first()
+                        .getString(0),
+                JsonNode.class);
+    }
+
+    private static Map<String, String> errorsIn(JsonNode night) {
+        var errors = new TreeMap<String, String>();
+        for (JsonNode query : night.get("queries")) {
+            if (!query.get("status").asText().equals("complete")) {
+                errors.put(
+                        query.get("name").asText(), query.at("/error/message").asText());
+            }
+        }
+        return errors;
+    }
+
+    /** In the order of their names. */
+    private static List<Path> foldersOfNights() throws IOException {
+        try (Stream<Path> entries = Files.list(home.resolve("store/named-nights/admin"))) {
+            return entries.filter(Files::isDirectory).sorted().toList();
+        }
+    }
+
+    private static CodedFailure failureOf(String sql) {
+        return CodedFailure.of(assertThrows(Exception.class, () -> rows(sql)));
+    }
+
+    private static String rows(String sql) {
+        return rows(session.sql(sql));
+    }
+
+    private static String rows(Dataset<Row> query) {
+        return query.collectAsList().stream()
+                .map(row -> row.mkString(","))
+                .sorted()
+                .collect(joining(" "));
+    }
+
+    private static void load(String rows) throws IOException {
+        Path file = Files.writeString(Files.createTempFile(home, "pay", ".csv"), "src,dst\n" + rows);
+        session.sql("CALL load(map('pay', array(:file)))", Map.of("file", file.toString()));
+    }
+}
