@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.classic.SparkSession;
@@ -113,6 +114,38 @@ class StandingLayoutTest {
         assertEquals(laidOut, follower().status().orElseThrow().version());
         assertRightOverTheLayout(PATHS);
         assertEquals(latest(), layOut().getLong(0));
+    }
+
+    @Test
+    void anAppendOfNoRowsLeavesTheLayoutInUse() {
+        layoutRowsOfANight(PATHS);
+        Path empty = home.resolve("empty");
+        session.sql("SELECT id, id AS src, id AS dst FROM range(0)").write().parquet(empty.toString());
+        SessionFactory.call(session, "CALL load(map('hops', array(:rows)), true)", Map.of("rows", empty.toString()));
+        assertEquals(3, latest());
+        assertRightOverTheLayout(PATHS);
+    }
+
+    @Test
+    void lookupsAndChangesByAKeySeeExactlyTheirVersion() {
+        layoutRowsOfANight(PATHS);
+        var lookup = "SELECT id FROM hops WHERE src IN (5, 6)";
+        for (String change : List.of(
+                "INSERT INTO hops VALUES (70000, 5, 2)",
+                "CREATE TABLE few AS SELECT * FROM hops WHERE src = 5",
+                "INSERT INTO hops SELECT id + 100000, src, dst FROM hops WHERE src = 6",
+                "UPDATE hops SET src = 9 WHERE src = 5",
+                "DELETE FROM hops WHERE src = 6")) {
+            sql(change);
+            for (String query : List.of(
+                    lookup, lookup.replace("id", "id, _version"), lookup.replace("id", "id, _file"))) {
+                assertEquals(Set.copyOf(pairwise(query)), Set.copyOf(sql(query)), change);
+            }
+            layOut();
+        }
+        assertEquals(List.of(), sql(lookup));
+        assertEquals(4, sql("TABLE few").size());
+        assertEquals(7, sql("SELECT id FROM hops WHERE src = 9").size());
     }
 
     @Test

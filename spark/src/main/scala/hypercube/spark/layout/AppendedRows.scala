@@ -55,7 +55,7 @@ private[spark] object AppendedRows {
   def between(laidOut: TableCopies, grown: TableSnapshot): Option[AppendedRows] = {
     def shape(table: TableSnapshot) = table.name -> table.columns.map(column => column.name -> column.dataType)
     val added = grown.rows - laidOut.table.rows
-    val isSmall = added > 0 && added <= laidOut.table.rows / MostOfTheTable
+    val isSmall = added >= 0 && added <= laidOut.table.rows / MostOfTheTable
     for {
       (before, now) <- laidOut.table.relation.zip(grown.relation) if isSmall && shape(laidOut.table) == shape(grown)
       // The earlier version cannot be read if it has expired.
