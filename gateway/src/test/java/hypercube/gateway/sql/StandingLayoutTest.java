@@ -137,8 +137,8 @@ class StandingLayoutTest {
                 "UPDATE hops SET src = 9 WHERE src = 5",
                 "DELETE FROM hops WHERE src = 6")) {
             sql(change);
-            for (String query : List.of(
-                    lookup, lookup.replace("id", "id, _version"), lookup.replace("id", "id, _file"))) {
+            for (String query :
+                    List.of(lookup, lookup.replace("id", "id, _version"), lookup.replace("id", "id, _file"))) {
                 assertEquals(Set.copyOf(pairwise(query)), Set.copyOf(sql(query)), change);
             }
             layOut();
