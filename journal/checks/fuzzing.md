@@ -302,6 +302,7 @@ The nested grammar could not simply be reused: its joins are unselective and its
 
     fuzzing/queries layered 1000 100 6           # the first seed, the number of seeds of 120 queries, and the threads
     fuzzing/queries layered 1000 100 6 3 2       # on 3 executors of 2 cores, one of which is killed under every sixth seed
+    fuzzing/queries layered 2000000 100 6        # mostly lookups, in batches that share facts under other zones and settings
 
 `Payments` draws tables in which many rows continue an earlier one, with NULLs, duplicates, heavy keys, and string, composite and mixed-width keys.
 Times and amounts lie on round values and one unit to either side. Each of 35 kinds of `Layer` takes and gives the same columns, so they nest in any order.

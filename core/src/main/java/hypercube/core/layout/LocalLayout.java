@@ -47,6 +47,13 @@ public final class LocalLayout {
             return formula.extent(read -> extremes.get(read.column()).extent(read.floating()));
         }
 
+        /** With a {@link FactColumn}. Nothing is said of the numbers of other facts. */
+        public TableSummary withFact(int column, ColumnExtremes own) {
+            var all = IntStream.range(0, Math.max(extremes.size(), column + 1))
+                    .mapToObj(at -> at == column ? own : at < extremes.size() ? extremes.get(at) : null);
+            return new TableSummary(rows, all.toList(), lags);
+        }
+
         public TableSummary and(TableSummary other) {
             var both = IntStream.range(0, extremes.size())
                     .mapToObj(column -> extremes.get(column).and(other.extremes.get(column)));

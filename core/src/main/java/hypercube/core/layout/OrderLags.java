@@ -51,7 +51,10 @@ public record OrderLags(int orderColumn, List<Extent> lags) implements Serializa
             Extent lag = only.coefficient() == 1 ? of(only.term()) : UNKNOWN;
             return new Extent(lag.least() + sum.constant(), lag.greatest() + sum.constant());
         }
-        return formula instanceof Formula.Read read && !read.floating() && orderColumn >= 0
+        return formula instanceof Formula.Read read
+                        && !read.floating()
+                        && orderColumn >= 0
+                        && read.column() < lags.size()
                 ? lags.get(read.column())
                 : UNKNOWN;
     }

@@ -11,22 +11,20 @@ import java.util.function.IntPredicate;
 
 /**
  * What a predicate says of every combination of its columns' {@link PackedColumn#entries entries} in one shard. Testing a
- * row is then a lookup, whatever the predicate is.
+ * row is then a lookup, whatever the predicate is. It holds no column, since it may outlive the generation that made one.
  */
 final class EntryVerdicts {
     private static final int BATCH_COMBINATIONS = 4096;
 
-    private final List<PackedColumn> columns;
     private final long[] passing;
 
     /** Raises whatever the predicate does, also for a combination that no row has. */
     EntryVerdicts(List<PackedColumn> columns, Function<ColumnarRows, IntPredicate> predicate) {
-        this.columns = columns;
         int combinations = (int) combinations(columns);
         this.passing = RowSets.none(combinations);
         for (int from = 0; from < combinations; from += BATCH_COMBINATIONS) {
             int count = Math.min(BATCH_COMBINATIONS, combinations - from);
-            IntPredicate test = predicate.apply(valuesOf(from, count));
+            IntPredicate test = predicate.apply(valuesOf(columns, from, count));
             for (int i = 0; i < count; i++) {
                 if (test.test(i)) {
                     RowSets.add(passing, from + i);
@@ -43,7 +41,7 @@ final class EntryVerdicts {
     }
 
     /** Moves those of the first {@code count} rows that pass to the front, and returns how many they are. */
-    int keep(int[] rows, int count) {
+    int keep(List<PackedColumn> columns, int[] rows, int count) {
         int[] combinations = new int[count];
         columns.forEach(column -> column.appendEntries(rows, count, combinations));
         int kept = 0;
@@ -55,11 +53,11 @@ final class EntryVerdicts {
     }
 
     /** Clears the bits of the rows that do not pass. The predicate must read just one column. */
-    void keep(long[] bits) {
-        columns.get(0).keepEntries(passing, bits);
+    void keep(PackedColumn column, long[] bits) {
+        column.keepEntries(passing, bits);
     }
 
-    private ColumnarRows valuesOf(int from, int count) {
+    private static ColumnarRows valuesOf(List<PackedColumn> columns, int from, int count) {
         var values = new WordColumn[columns.size()];
         int[] entries = new int[count];
         for (int index = values.length - 1, later = 1; index >= 0; index--) {

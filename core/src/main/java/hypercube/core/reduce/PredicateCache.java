@@ -108,8 +108,7 @@ final class PredicateCache {
                 if (before > enough) {
                     return;
                 }
-                List<PackedColumn> read =
-                        Arrays.stream(columns).mapToObj(shard::column).toList();
+                List<PackedColumn> read = read();
                 long combinations = EntryVerdicts.combinations(read);
                 if (combinations <= enough && before <= combinations && before + rows > combinations) {
                     fact.byEntry = unlessItRaises(() -> withCompiled(compiled -> new EntryVerdicts(read, compiled)));
@@ -133,7 +132,7 @@ final class PredicateCache {
                     return;
                 }
                 if (verdicts != null && columns.length == 1) {
-                    verdicts.keep(bits);
+                    verdicts.keep(shard.column(columns[0]), bits);
                     return;
                 }
                 int[] rows = new int[2 * BATCH_ROWS];
@@ -154,7 +153,7 @@ final class PredicateCache {
                 long[] known = fact.passing;
                 EntryVerdicts verdicts = fact.byEntry;
                 if (known == null) {
-                    return verdicts != null ? verdicts.keep(rows, count) : evaluate(rows, count);
+                    return verdicts != null ? verdicts.keep(read(), rows, count) : evaluate(rows, count);
                 }
                 int kept = 0;
                 for (int i = 0; i < count; i++) {
@@ -163,6 +162,10 @@ final class PredicateCache {
                     kept += (int) (known[row >>> 6] >>> row & 1);
                 }
                 return kept;
+            }
+
+            private List<PackedColumn> read() {
+                return Arrays.stream(columns).mapToObj(shard::column).toList();
             }
 
             /** In batches, since a key may have any number of rows, and their strings are copied. */

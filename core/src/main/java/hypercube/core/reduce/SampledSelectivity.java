@@ -39,7 +39,7 @@ public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.
         ColumnarRows sample = samples.get(atom.table());
         long[] rows = RowSets.all(sample.size());
         for (RangeFilter range : atom.ranges()) {
-            rows = range.keep(sample, rows);
+            rows = range.column() < sample.columns().length ? range.keep(sample, rows) : rows;
         }
         for (RowPredicate predicate : atom.predicates()) {
             long[] own = passing.computeIfAbsent(
@@ -50,8 +50,11 @@ public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.
         return rows;
     }
 
-    /** A predicate that raises an error without its guards is taken to pass every row. */
+    /** A predicate that raises an error without its guards, or that reads a fact, is taken to pass every row. */
     private static long[] evaluate(RowPredicate predicate, ColumnarRows sample) {
+        if (Arrays.stream(predicate.columns()).anyMatch(column -> column >= sample.columns().length)) {
+            return RowSets.all(sample.size());
+        }
         var columns = Arrays.stream(predicate.columns())
                 .mapToObj(column -> sample.columns()[column])
                 .toArray(WordColumn[]::new);

@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.FactColumn;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -58,6 +60,7 @@ public final class SemiJoinReducer {
     private final LongAdder busyNanos = new LongAdder();
     private final Map<Long, Reduction> reductions = new ConcurrentHashMap<>();
 
+    private final List<FactColumn> facts = new CopyOnWriteArrayList<>();
     private final ReductionMemory memory;
     private final long workingBytes;
 
@@ -114,6 +117,11 @@ public final class SemiJoinReducer {
         var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and));
         reductions.put(id, reduction);
         return reduction.start();
+    }
+
+    /** Reductions that begin from now on may read it. */
+    public void add(FactColumn fact) {
+        facts.add(fact);
     }
 
     /** Stops a reduction if it still runs, and frees all that it holds. */
@@ -344,7 +352,7 @@ public final class SemiJoinReducer {
             Arrays.setAll(shards, place -> {
                 Map<AtomCopy, byte[]> cover = coverAt(place);
                 return new ShardReduction(
-                        plan, tables, place, filters, rows -> covered(cover, rows), this::stopIfReleased);
+                        plan, tables, facts, place, filters, rows -> covered(cover, rows), this::stopIfReleased);
             });
         }
 

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.layout.KeyGroups;
 import hypercube.core.layout.KeyedShard;
 import java.util.Comparator;
 import java.util.Map;
@@ -23,18 +24,8 @@ final class ShardFacts {
     /** Finding the oldest takes a sort, so a part of the budget is freed at once. */
     private static final double KEPT_PART = 0.875;
 
-    /** Shards are records, and are too large to be compared by value. */
-    private record Key(KeyedShard shard, Object name) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Key key && key.shard == shard && key.name.equals(name);
-        }
-
-        @Override
-        public int hashCode() {
-            return 31 * System.identityHashCode(shard) + name.hashCode();
-        }
-    }
+    /** A shard is known by its keys' index, which stays the same when it gets more columns. */
+    private record Key(KeyGroups shard, Object name) {}
 
     private static final class Entry {
         Object fact;
@@ -59,7 +50,7 @@ final class ShardFacts {
      */
     @SuppressWarnings("unchecked")
     <T> T of(KeyedShard shard, Object name, Function<LongConsumer, T> start) {
-        var key = new Key(shard, name);
+        var key = new Key(shard.groups(), name);
         Entry known = entries.get(key);
         if (known == null) {
             var added = new Entry();
@@ -83,7 +74,10 @@ final class ShardFacts {
 
     /** Drops what it knows of the shard, so that the shard can be freed. */
     synchronized void forget(KeyedShard shard) {
-        entries.keySet().stream().filter(key -> key.shard == shard).toList().forEach(this::drop);
+        entries.keySet().stream()
+                .filter(key -> key.shard == shard.groups())
+                .toList()
+                .forEach(this::drop);
     }
 
     private synchronized void charge(Key key, Entry entry, long more) {

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.layout.FactColumn;
 import hypercube.core.layout.KeyGroups;
 import hypercube.core.layout.KeySeek;
 import hypercube.core.layout.KeyedShard;
@@ -26,6 +27,7 @@ final class ShardReduction implements ShardRevision.Host {
 
     private final ReductionPlan plan;
     private final LocalLayout layout;
+    private final List<FactColumn> facts;
     private final int place;
     private final List<RelationFilter> filters;
     private final Function<AtomCopy, int[]> coveredRows;
@@ -38,12 +40,14 @@ final class ShardReduction implements ShardRevision.Host {
     ShardReduction(
             ReductionPlan plan,
             LocalLayout layout,
+            List<FactColumn> facts,
             int place,
             List<RelationFilter> filters,
             Function<AtomCopy, int[]> coveredRows,
             Runnable stopIfCancelled) {
         this.plan = plan;
         this.layout = layout;
+        this.facts = facts;
         this.place = place;
         this.filters = filters;
         this.coveredRows = coveredRows;
@@ -232,7 +236,12 @@ final class ShardReduction implements ShardRevision.Host {
     }
 
     private KeyedShard shard(AtomCopy rows) {
-        return layout.shard(plan.atoms().get(rows.atom()).table(), rows.copy(), place);
+        int table = plan.atoms().get(rows.atom()).table();
+        KeyedShard shard = layout.shard(table, rows.copy(), place);
+        for (FactColumn fact : facts) {
+            shard = fact.addedTo(shard, table, rows.copy(), place);
+        }
+        return shard;
     }
 
     private LayoutSpec.Table table(int atom) {

@@ -6,9 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.layout.KeyedShard;
-import hypercube.core.layout.OrderLags;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +47,9 @@ class ShardFactsTest {
     }
 
     private static KeyedShard emptyShard() {
-        return new KeyedShard(0, List.of(), null, Map.of(), OrderLags.NONE);
+        var layout = RandomLayout.of(List.of(new TestTable(List.of(), 1, -1, 1, 1)), 1);
+        try (var members = new InMemoryMembers(layout, 1, new Random(0))) {
+            return members.firstShard();
+        }
     }
 }

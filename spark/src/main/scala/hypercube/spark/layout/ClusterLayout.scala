@@ -11,6 +11,7 @@ import scala.concurrent.duration._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.report.LayoutEstimate
+import hypercube.spark.layout.facts.LayoutFacts
 import hypercube.spark.ledger.{LayoutBudget, LayoutBuilding, QueryListener}
 import hypercube.spark.logical.{PlanEquivalence, TableSnapshot}
 import hypercube.spark.logical.scans.TableProbe
@@ -64,6 +65,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   @volatile private var isAbandoned = false
 
   val appends = new LayoutAppends(this)
+  val facts = new LayoutFacts(this)
 
   private[layout] val unreported = new UnreportedTables(definition)
 

@@ -1,6 +1,6 @@
 package hypercube.spark.layout
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ConcurrentLinkedQueue, TimeUnit}
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
 import scala.collection.mutable
@@ -12,6 +12,7 @@ import scala.util.{Failure, Success}
 import hypercube.core.layout.{CopyDegrees, KeyDegrees, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import hypercube.spark.layout.facts.{FactFunction, MadeFact}
 import hypercube.spark.ledger.{LayoutBuilding, QueryListener}
 import hypercube.spark.runtime.{DriverRequest, DriverRuntime, ExecutorCommand, MessageSerializer, RequestHandler}
 import org.apache.spark.rdd.RDD
@@ -56,6 +57,8 @@ private[spark] final class LayoutGeneration(
   private val loss = new AtomicReference[LayoutLostException]
   private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
   private val knownDegrees = new ConcurrentHashMap[(Int, Int), CompletableFuture[KeyDegrees]]
+  private val facts = new ConcurrentHashMap[(Int, Int), CompletableFuture[MadeFact]]
+  private val unreportedFacts = new ConcurrentLinkedQueue[(Long, Long)]
   private val accounted = mutable.Set(id)
   private val openReductions = ConcurrentHashMap.newKeySet[Long]
   private val superseded = new CompletableFuture[Unit]
@@ -146,7 +149,7 @@ private[spark] final class LayoutGeneration(
     summaries = described.map(_._1)
     sampled = described.map(_._2)
     val keptCovers = predecessor.filter(_.digests == digests).fold(0)(before => covers.inherit(before.covers))
-    account(id, built)
+    account(id, built.map(_.heapBytes))
     predecessor.foreach(before => before.forget(before.id))
     val seconds = (System.nanoTime - start) / 1e9
     val networkBytes = built.map(_.networkBytes).sum + coverBytes.get
@@ -198,7 +201,7 @@ private[spark] final class LayoutGeneration(
     val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
       val built = replies.map(_.join())
       val (summary, sample) = describe(copies, built, 0)
-      account(table, built)
+      account(table, built.map(_.heapBytes))
       AddedTable(
         table,
         summary,
@@ -277,6 +280,31 @@ private[spark] final class LayoutGeneration(
         .reduce((some, more) => some.thenCombine[CopyDegrees, CopyDegrees](more, _.and(_)))
         .thenApply(_.all)
   )
+
+  /** Has the members make the fact, unless they have been told to before. */
+  def fact(function: FactFunction): CompletableFuture[MadeFact] = {
+    val made = new CompletableFuture[MadeFact]
+    Option(facts.putIfAbsent(function.table -> function.column, made))
+      .getOrElse {
+        val command = LayoutCommand.MakeFact(function)
+        val replies = executors.indices.map(ask[(MadeFact, Long)](_, command))
+        replies.foreach(_.whenComplete((_, failure) => if (failure != null) made.completeExceptionally(failure)))
+        CompletableFuture.allOf(replies: _*).thenRun { () =>
+          val (parts, heapBytes) = replies.map(_.join()).unzip
+          account(id, heapBytes)
+          made.complete(parts.reduce(_.and(_)))
+        }
+        val bytes = MessageSerializer.write(command).length.toLong * runtime.cluster.movesToDriver
+        unreportedFacts.add((function.copiedRows * executors.size, bytes * executors.size))
+        made
+      }
+      .copy()
+  }
+
+  /** Charges the query for the small tables that facts have had copied, unless another has been. */
+  def reportFactsTo(query: QueryListener): Unit =
+    for ((rows, networkBytes) <- Iterator.continually(unreportedFacts.poll()).takeWhile(_ != null).toSeq)
+      query.sent(rows, networkBytes)
 
   def holdFor(reduction: Long): Unit = openReductions.add(reduction)
 
@@ -365,9 +393,9 @@ private[spark] final class LayoutGeneration(
   }
 
   /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
-  private def account(part: Int, built: Seq[BuiltLayout]): Unit = accounted.synchronized {
+  private def account(part: Int, heapBytes: Seq[Long]): Unit = accounted.synchronized {
     val owner: Any = if (part == id) roster else part
-    if (accounted(part)) runtime.setLayoutBytes(part, owner, executors.zip(built.map(_.heapBytes)).toMap)
+    if (accounted(part)) runtime.setLayoutBytes(part, owner, executors.zip(heapBytes).toMap)
   }
 
   private def forget(part: Int): Unit = accounted.synchronized {

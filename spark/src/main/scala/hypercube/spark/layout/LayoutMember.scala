@@ -18,6 +18,7 @@ import hypercube.core.exchange._
 import hypercube.core.layout._
 import hypercube.core.reduce.{CoverStore, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.layout.facts.MadeFact
 import hypercube.spark.limits.TaskReaper
 import hypercube.spark.runtime.MessageSerializer
 import hypercube.spark.runtime.codegen.{KeyWords, SessionSettings}
@@ -131,6 +132,14 @@ private[layout] final class LayoutMember(
     added(command.id) = table
     describe(builder, builder.build(), own)(layout => table.layout = Some(layout))
   }
+
+  /** An error of the definition is no query's, so it only leaves the fact unmade. */
+  def make(definition: FactColumn.Definition): CompletableFuture[(MadeFact, Long)] =
+    FactColumn.make(definition, reducer.join().layout, storage, pool).handle { (outcome, _) =>
+      val fact = Option(outcome)
+      fact.foreach(reducer.join().add)
+      MadeFact(fact.map(_.extremes), fact.fold(0L)(_.bytes)) -> storage.heapBytes
+    }
 
   def drop(id: Int): Unit = {
     val cause = new CancellationException("The table has been dropped")

@@ -2,7 +2,7 @@ package hypercube.spark.layout
 
 import java.util.BitSet
 
-import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout, ShardAssignment}
+import hypercube.core.layout.{FactColumn, KeySelection, LayoutSpec, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.ReductionPlan
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -79,6 +79,9 @@ object LayoutCommand {
 
   /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
   final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
+
+  /** Goes to every member, which computes one more column. Answered with a `MadeFact`, and all that it holds on the heap. */
+  final case class MakeFact(definition: FactColumn.Definition) extends LayoutCommand
 
   /** Goes to every member. It also stops a table that is still being laid out. */
   final case class DropTable(id: Int) extends LayoutCommand

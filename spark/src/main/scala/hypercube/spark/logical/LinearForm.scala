@@ -13,7 +13,7 @@ private[spark] final case class LinearTerm(coefficient: Double, error: Double)
 
 /**
  * A sum of multiples of terms, and how far Spark's value of the expression can be from it through rounding, time zones
- * and the lengths of months. A term is a column, or a [[Selection]] among such sums. The expression is null if a term
+ * and the lengths of months. A term is a column, a [[Fact]], or a [[Selection]] among such sums. The expression is null if a term
  * is. Whatever can wrap around has no such form.
  */
 private[spark] final case class LinearForm(terms: Map[Expression, LinearTerm], constant: Double, error: Double) {
@@ -78,7 +78,8 @@ private[spark] object LinearForm {
   def term(term: Expression): LinearForm = LinearForm(Map(term -> LinearTerm(1, 0)), 0, 0)
 
   def isTerm(expression: Expression): Boolean = expression match {
-    case _: Attribute | _: BoundReference => WordTypes.hold(expression.dataType) && expression.dataType != BooleanType
+    case _: Attribute | _: BoundReference | _: Fact =>
+      WordTypes.hold(expression.dataType) && expression.dataType != BooleanType
     case Selection(options) => options.size > 1 && expression.deterministic && options.forall(form(_).isDefined)
     case _ => false
   }

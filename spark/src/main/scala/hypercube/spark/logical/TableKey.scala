@@ -2,7 +2,7 @@ package hypercube.spark.logical
 
 import hypercube.spark.runtime.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Cast, CollationAwareXxHash64, Expression}
-import org.apache.spark.sql.types.{DataType, LongType}
+import org.apache.spark.sql.types.{DataType, LongType, StringType}
 
 /**
  * Columns of a table that a join equates with those of another, and that a copy of the table can be grouped by.
@@ -25,4 +25,10 @@ final case class TableKey(columns: Seq[(Int, DataType)]) {
 
   /** Whether the word is the column's own. */
   def isExact: Boolean = columns.size == 1 && WordTypes.areExact(columns.head._2)
+}
+
+object TableKey {
+
+  /** Whether equal values of the type have the same word, or the same bytes. */
+  def hasOneForm(dataType: DataType): Boolean = WordTypes.areExact(dataType) || dataType == StringType
 }

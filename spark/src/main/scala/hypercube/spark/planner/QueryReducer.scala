@@ -21,6 +21,7 @@ import hypercube.spark.layout.{
   LayoutGeneration,
   TemporaryTable
 }
+import hypercube.spark.layout.facts.LayoutFact
 import hypercube.spark.layout.reduction.{
   QueryTables,
   Reduction,
@@ -149,7 +150,9 @@ private[spark] final class QueryReducer(
           tables = QueryTables.of(opened, graph, grown, layout, built, scope, listener, fewRows)
           options = new JoinOptions(session, conf, layout)
           copies = options.copiesFor(opened, tables.definition)
-          planner = new ReductionPlanner(graph, layout, tables.definition, settings, Some(copies))
+          facts = layout.facts
+            .finder(session, built, batch.fold(Seq.empty[ScanGraph])(_.plannedJoins), conf.features.eager)
+          planner = new ReductionPlanner(graph, layout, tables.definition, settings, Some(copies), facts)
           _ <- Either.cond(isOfUse(planner) || tables.hasStageInPlace, (), tables.notes.lastOption)
           reduced <- reduceOn(opened, planner, options, errors, tables, layout, built, isRepeat)
         } yield reduced)
@@ -196,17 +199,18 @@ private[spark] final class QueryReducer(
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
+    generation.reportFactsTo(listener)
     val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty && planner.atoms.nonEmpty)
     val cover = covers.flatMap(_.coverFor(linked).toScala)
     val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
     val (reduction, run, covering) =
-      try await(layout, generation, plan, cover, tables.temporary)
+      try await(layout, generation, plan, cover, tables.temporary, planner.facts)
       catch {
         // A cover has fewer of the conditions that guard a filter, and so may raise an error that no member would.
         case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
-          await(layout, generation, plan, None, tables.temporary)
+          await(layout, generation, plan, None, tables.temporary, planner.facts)
       }
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
@@ -243,6 +247,8 @@ private[spark] final class QueryReducer(
     if (!mayFold || placement.gathersAll || conf.features.eager ||
       run.result.rows < QueryReducer.WorthReadingSurvivors * filteredRows) {
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
+        Option.when(planner.facts.nonEmpty)(
+          s"It is thinned by values that are kept as facts for all queries: ${planner.facts.size}.") ++
         Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.")
       progress.left(
         new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result, covers.filter(_ => covering.isDefined)))
@@ -292,8 +298,9 @@ private[spark] final class QueryReducer(
       generation: LayoutGeneration,
       plan: ReductionPlan,
       cover: Option[CoveringQuery],
-      temporary: Seq[TemporaryTable]) = {
-    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary)
+      temporary: Seq[TemporaryTable],
+      facts: Seq[LayoutFact]) = {
+    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary, facts)
     (reduction, releasedOnFailure(reduction)(reduction.on(generation).get()), cover)
   }
 

@@ -20,6 +20,9 @@ final class Cases {
     /** The layered seeds from this on draw {@link Grammar#CUTTING}, for the same reason. */
     static final int FIRST_CUTTING_SEED = 1_000_000;
 
+    /** And those from this on draw {@link Grammar#FACTS}. */
+    static final int FIRST_FACTS_SEED = 2_000_000;
+
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 
     private static final int MOST_RELATIVES = 9;
@@ -34,10 +37,12 @@ final class Cases {
         /** Paths whose hops are layers of those constructs. It is drawn only in batches. */
         LAYERED,
         /** Those, and the shapes of {@link CutGroups}. */
-        CUTTING;
+        CUTTING,
+        /** Mostly lookups and computed measures. The tables do not grow, so batches with other settings share a layout. */
+        FACTS;
 
         boolean isLayered() {
-            return this == LAYERED || this == CUTTING;
+            return this == LAYERED || this == CUTTING || this == FACTS;
         }
     }
 
@@ -56,7 +61,8 @@ final class Cases {
         this.database = switch (grammar) {
             case BLOCKS -> Database.draw(dice);
             case NESTED, RENAMING -> Database.drawPlain(dice);
-            case LAYERED, CUTTING -> Payments.draw(dice);
+            case LAYERED, CUTTING -> Payments.draw(dice, false);
+            case FACTS -> Payments.draw(dice, true);
         };
     }
 
@@ -71,6 +77,7 @@ final class Cases {
 
     /** The tables as a batch finds them, when so many of their appends have been made. */
     Database afterAppends(int made, int all) {
+        if (grammar == Grammar.FACTS) return database;
         return (grammar.isLayered() ? database : database.asSnapshots()).afterAppends(made, all);
     }
 
@@ -87,7 +94,7 @@ final class Cases {
     /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
     List<Statement> related(Dice dice, int count, boolean wrapsOnOverflow) {
         if (grammar.isLayered()) {
-            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part))
+            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part), grammar == Grammar.FACTS)
                     .draw(count, grammar == Grammar.CUTTING);
         }
         List<Statement> queries = new ArrayList<>();

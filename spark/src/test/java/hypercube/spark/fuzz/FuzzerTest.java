@@ -79,6 +79,16 @@ class FuzzerTest {
     }
 
     @Test
+    void soDoBatchesThatShareFactsWhileAnExecutorDies() throws Exception {
+        try (var cluster = Fuzzer.cluster(3, 2)) {
+            var tally = BatchFuzzer.runLayered(cluster, Cases.FIRST_FACTS_SEED + 4, 1, LocalSpark.CORES);
+            assertEquals(List.of(), ReductionCoverage.objections(tally));
+            assertTrue(tally.of(Court.MET_A_LOSS) > 0);
+            assertTrue(tally.of(ReductionCoverage.WITH_FACTS) > 0);
+        }
+    }
+
+    @Test
     void aRunWithTooManyExcusesFails() {
         for (Excuse excuse : Excuse.values()) {
             var tally = new FuzzTally();

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  *
  * @param worthwhile whether a relation has some rows, and not too many
  * @param isComposite whether an account is known by its key and its bank together
+ * @param favoursFacts whether most layers are those whose values a layout may keep as facts
  */
-record HopGrammar(Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite) {
+record HopGrammar(
+        Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite, boolean favoursFacts) {
     private static final int TRIES = 6;
 
     Syntax table() {
@@ -27,13 +29,24 @@ record HopGrammar(Dice dice, Database database, Predicate<Syntax> worthwhile, bo
         var relation = table();
         for (int layer = 0; layer < layers; layer++) {
             var below = relation;
-            relation = Stream.generate(() -> dice.pick(Layer.values()).over(this, below))
+            relation = Stream.generate(() -> anyLayer().over(this, below))
                     .limit(TRIES)
                     .filter(worthwhile)
                     .findFirst()
                     .orElse(below);
         }
         return relation;
+    }
+
+    private Layer anyLayer() {
+        return favoursFacts && dice.chance(0.7)
+                ? dice.pick(
+                        Layer.INNER_LOOKUP,
+                        Layer.LEFT_LOOKUP,
+                        Layer.RANGE_LOOKUP,
+                        Layer.COMPUTED_MEASURE,
+                        Layer.JOIN_BY_KEY)
+                : dice.pick(Layer.values());
     }
 
     /** A second input for a layer. */

@@ -45,6 +45,7 @@ final class JoinLayers {
     }
 
     private static Syntax lookup(HopGrammar hops, Syntax below, String join, String on) {
+        if (hops.favoursFacts() && hops.dice().chance(0.4)) return delicateLookup(hops, below, join, on);
         var columns = hops.oneOf(
                 () -> hops.columns(),
                 () -> hops.columns(
@@ -54,6 +55,18 @@ final class JoinLayers {
         var test = hops.dice()
                 .pick("", "", " WHERE t.amount * r.factor >= " + hops.amount(), " WHERE coalesce(r.factor, 1) < 2");
         return Syntax.of("SELECT $ FROM $ t $ rates r ON $$", columns, below, join, on, optional(test));
+    }
+
+    /** Its key may depend on the time zone, and its value may be an error for rows that are not wanted. */
+    private static Syntax delicateLookup(HopGrammar hops, Syntax below, String join, String on) {
+        var key = on.replace("= t.tag", hops.dice().pick("= t.tag", "= day(t.sent) % 10", "= t.id % 11"));
+        boolean mayFail = hops.dice().chance(0.4);
+        var amount = mayFail
+                ? "t.amount + 7 % (r.factor - 1)"
+                : "CASE WHEN r.factor > 1 THEN t.amount * r.factor ELSE t.amount END";
+        var test =
+                mayFail ? " WHERE r.factor > 1" : hops.dice().pick("", " WHERE r.closes IS NULL OR t.tag > r.factor");
+        return Syntax.of("SELECT $ FROM $ t $ rates r ON $$", hops.columns("amount", amount), below, join, key, test);
     }
 
     static Syntax joinByKey(HopGrammar hops, Syntax below) {

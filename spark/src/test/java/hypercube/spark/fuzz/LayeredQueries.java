@@ -35,10 +35,10 @@ final class LayeredQueries {
     private final List<Syntax> sharedHops = new ArrayList<>();
 
     /** @param worthwhile whether a relation has some rows, and not too many */
-    LayeredQueries(Dice dice, Database database, Predicate<Syntax> worthwhile) {
+    LayeredQueries(Dice dice, Database database, Predicate<Syntax> worthwhile, boolean favoursFacts) {
         this.dice = dice;
         this.worthwhile = worthwhile;
-        this.hops = new HopGrammar(dice, database, worthwhile, dice.chance(0.3));
+        this.hops = new HopGrammar(dice, database, worthwhile, dice.chance(0.3), favoursFacts);
     }
 
     /** The names of the layers and the shape in a query. */

@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -70,7 +71,7 @@ final class Payments {
     }
 
     /** Only {@code archive} is no snapshot, and so cannot be laid out. */
-    static Database draw(Dice dice) {
+    static Database draw(Dice dice, boolean hasOneRateForATag) {
         int rows = dice.magnitude(Database.LARGEST_TABLE / 4, Database.LARGEST_TABLE);
         var drawing = new Payments(dice, rows);
         var earlier = new ArrayList<Payment>();
@@ -80,7 +81,7 @@ final class Payments {
                 drawing.payments("archive", rows / 10, earlier)
                         .withStorage(dice.pick(Storage.VALUES, Storage.PARQUET), 1),
                 drawing.parties(),
-                drawing.rates()));
+                hasOneRateForATag ? withUniqueTags(drawing.rates()) : drawing.rates()));
     }
 
     private Table payments(String name, int size, List<Payment> earlier) {
@@ -157,6 +158,15 @@ final class Payments {
                     kinds.x().value().apply(opens + near(5, STEPS)),
                     String.valueOf(dice.pick(1, 1, 1, 2, 3)));
         });
+    }
+
+    /** A few tags then have no rate at all. */
+    private static Table withUniqueTags(Table rates) {
+        var seen = new HashSet<String>();
+        return rates.withRows(rates.rows().stream()
+                .filter(row -> seen.add(row.get(0)))
+                .skip(1)
+                .toList());
     }
 
     /** Adds NULLs and exact copies, and mixes the rows so that every append has a part of each path. */

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
  * all of them from none. It could hardly have done so if a construct had stopped it.
  */
 final class ReductionCoverage {
+    static final String WITH_FACTS = "reduced by facts";
+
     private static final String THROUGH = "reduced through ";
     private static final String DRAWN = "with ";
     private static final String IN_ONE_TASK = "survivors joined in one task";
@@ -46,6 +48,7 @@ final class ReductionCoverage {
         DECLINED.matcher(estimate.text())
                 .results()
                 .forEach(why -> traits.add("unreduced: " + why.group(1).strip()));
+        if (estimate.text().contains("kept as facts")) traits.add(WITH_FACTS);
         var operators = outcome.report().operators();
         if (operators.vectorOperators() > 0) traits.add("used vector operators");
         operators.rowOperators().forEach(why -> traits.add("row by row: " + why));

@@ -5,9 +5,10 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.query.{Formula, InequalityBound, Measure}
 import hypercube.core.reduce.AtomCopy
 import hypercube.spark.layout.TableCopies
+import hypercube.spark.logical.TableKey
 import hypercube.spark.logical.scans.TableHop
 import hypercube.spark.runtime.codegen.WordTypes
-import org.apache.spark.sql.types.{DataType, StringType}
+import org.apache.spark.sql.types.DataType
 
 /**
  * Two atoms meet in their copies by one key, and may share more variables than that key has. Their rows must then have the
@@ -36,7 +37,7 @@ private[reduction] object FurtherKeys {
 
   /** Whether equal values of the two types have the same word, or the same bytes. */
   private def haveSameForm(one: DataType, other: DataType): Boolean =
-    Seq(one, other).forall(WordTypes.areIntegers) || one == other && (WordTypes.areExact(one) || one == StringType)
+    Seq(one, other).forall(WordTypes.areIntegers) || one == other && TableKey.hasOneForm(one)
 
   private def measure(side: Side, columns: Seq[(Int, DataType)]): Measure = {
     def numbers(some: Seq[(Int, DataType)]) =

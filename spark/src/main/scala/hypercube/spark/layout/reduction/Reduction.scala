@@ -4,6 +4,7 @@ import java.util.concurrent.{CompletableFuture, CompletionException}
 
 import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
 import hypercube.spark.layout.{AddedTable, ClusterLayout, LayoutGeneration, LayoutLostException, TemporaryTable}
+import hypercube.spark.layout.facts.LayoutFact
 import hypercube.spark.ledger.LayoutBudget
 
 /**
@@ -25,13 +26,15 @@ private[reduction] final case class ReductionRun(
  *
  * @param cover a covering query that the plan implies
  * @param temporary the tables that the plan numbers on from the layout's own
+ * @param facts those that the plan reads
  */
 private[spark] final class Reduction(
     layout: ClusterLayout,
     hasPriority: Boolean,
     plan: ReductionPlan,
     cover: Option[CoveringQuery],
-    val temporary: Seq[TemporaryTable]) {
+    val temporary: Seq[TemporaryTable],
+    facts: Seq[LayoutFact]) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
@@ -52,11 +55,13 @@ private[spark] final class Reduction(
 
     private def reduce(built: LayoutGeneration, whole: ReductionPlan, ofCover: Option[ReductionResult]) = {
       val tables = temporary.map(_.on(built))
-      CompletableFuture.allOf(tables: _*).thenCompose[ReductionRun] { _ =>
-        val (id, result) = built.reduce(whole, tables.map(_.join().id))
-        released.thenRun(() => built.release(id))
-        result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover, tables.map(_.join())))
-      }
+      CompletableFuture
+        .allOf(Seq.concat[CompletableFuture[_]](tables, facts.map(_.on(built))): _*)
+        .thenCompose[ReductionRun] { _ =>
+          val (id, result) = built.reduce(whole, tables.map(_.join().id))
+          released.thenRun(() => built.release(id))
+          result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover, tables.map(_.join())))
+        }
     }
 
     private def isLost(ended: ReductionRun, failure: Throwable): Boolean =

@@ -1,5 +1,6 @@
 package hypercube.spark.layout.reduction
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.{KeySeek, LocalLayout}
@@ -7,7 +8,8 @@ import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.layout.{ClusterLayout, KeySeeks, KeyStatistics, LayoutDefinition, TableCopies}
-import hypercube.spark.logical.{TableKey, TableRead}
+import hypercube.spark.layout.facts.LayoutFact
+import hypercube.spark.logical.{Fact, TableKey, TableRead, TableSnapshot}
 import hypercube.spark.logical.scans.{AtomBound, CopyChoice, Hop, HopLookup, ScanAtom, ScanGraph, TableProbe, UnionHop}
 import hypercube.spark.runtime.codegen.{SessionSettings, WordTypes}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
@@ -18,13 +20,17 @@ import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
  *
  * @param definition the layout's, with any temporary tables
  * @param copyChoices by scan, if the query's plan is at hand. Otherwise they are guessed from the graph's groupings
+ * @param factOf finds a fact among the layout's columns, and may wait for it to be made
  */
 private[spark] final class ReductionPlanner(
     val graph: ScanGraph,
     layout: ClusterLayout,
     definition: LayoutDefinition,
     settings: SessionSettings,
-    copyChoices: Option[Map[Int, CopyChoice.Choice]] = None) {
+    copyChoices: Option[Map[Int, CopyChoice.Choice]] = None,
+    factOf: (TableSnapshot, Fact) => Option[LayoutFact] = (_, _) => None) {
+  private val knownFacts = mutable.LinkedHashMap.empty[(TableSnapshot, Fact), Option[LayoutFact]]
+
   private val laidOut = graph.atoms.indices.filter(atom => isLaidOut(graph.atoms(atom).read))
   private val numberOf = laidOut.zipWithIndex.toMap
 
@@ -99,6 +105,9 @@ private[spark] final class ReductionPlanner(
     limits
   )
 
+  /** Those that the [[plan]] reads, once that has been made. */
+  def facts: Seq[LayoutFact] = knownFacts.values.flatten.toSeq.distinctBy(own => own.function.table -> own.column)
+
   /** The layout's numbers for the columns that are wanted of one of the plan's atoms. */
   def columns(planned: Int): Array[Int] = {
     val read = atoms(planned).read
@@ -115,12 +124,16 @@ private[spark] final class ReductionPlanner(
   private def relation(planned: Int): ReductionPlan.Relation = {
     val atom = atoms(planned)
     val (read, copies) = (atom.read, copiesOf(atom.read))
-    val ranges = read.ranges.map(range => new RangeFilter(copies.columnOf(range.column).get, range.low, range.high))
-    val predicates = read.predicates.map[RowPredicate] { condition =>
+    val ranges = read.ranges.map(range => new RangeFilter(copies.columnOf(range.column).get, range.low, range.high)) ++
+      atom.factRanges.flatMap { case (fact, range) =>
+        found(read, fact).map(own => new RangeFilter(own.column, range.low, range.high))
+      }
+    val tests = read.predicates ++ atom.factPredicates.filter(test => TableRead.isQuick(withoutFacts(test)))
+    val predicates = tests.flatMap(inLayout(read, _)).map[RowPredicate] { condition =>
       val own = TableRead.columnsOf(condition)
       LayoutPredicate(
         layout.predicateId(indexOf(read), condition, settings),
-        own.map(copies.columnOf(_).get).toArray,
+        own.toArray,
         TableRead.rebound(condition, column => Some(own.indexOf(column))).get,
         settings
       )
@@ -136,6 +149,26 @@ private[spark] final class ReductionPlanner(
       readCopy,
       seeks(planned).orNull)
   }
+
+  /** The value over the layout's columns, if the layout has them all. */
+  private def inLayout(read: TableRead, value: Expression): Option[Expression] = value match {
+    case fact: Fact => found(read, fact).map(own => BoundReference(own.column, fact.dataType, nullable = true))
+    case column: BoundReference => copiesOf(read).columnOf(column.ordinal).map(own => column.copy(ordinal = own))
+    case _ =>
+      val parts = value.children.map(inLayout(read, _))
+      Option.when(parts.forall(_.isDefined))(value.withNewChildren(parts.flatten))
+  }
+
+  private def withoutFacts(value: Expression): Expression =
+    value.transformDown { case fact: Fact => BoundReference(0, fact.dataType, nullable = true) }
+
+  private def found(read: TableRead, fact: Fact): Option[LayoutFact] =
+    knownFacts.getOrElseUpdate(read.table -> fact, factOf(read.table, fact))
+
+  private def withFacts(tables: Seq[LocalLayout.TableSummary], read: TableRead): LocalLayout.TableSummary =
+    facts.filter(_.function.table == indexOf(read)).foldLeft(tables(indexOf(read))) { (summary, fact) =>
+      summary.withFact(fact.column, fact.extremes)
+    }
 
   private def linksOf(hops: Seq[Hop]): Seq[Seq[Seq[AtomCopy]]] = {
     val byVariables = hops.flatMap(endsOf).groupMap(_._1)(_._2).filter(_._2.size > 1)
@@ -180,9 +213,10 @@ private[spark] final class ReductionPlanner(
   private def bounds(tables: Seq[LocalLayout.TableSummary]): Seq[InequalityBound] = {
     val placed = for {
       over <- graph.bounds if numberOf.contains(over.lowAtom) && numberOf.contains(over.highAtom)
+      if Seq(over.low, over.high).forall(Fact.allIn(_).isEmpty) || isTestable(over)
       own <- bound(over, tables)
     } yield own -> isTestable(over)
-    val summaries = atoms.map(atom => tables(indexOf(atom.read)))
+    val summaries = atoms.map(atom => withFacts(tables, atom.read))
     val implied = OrderDistances.implied(plannedLinks, copied(placed.map(_._1)), copied(summaries))
     (placed.collect { case (own, true) => own } ++ implied.asScala).distinct
   }
@@ -201,9 +235,9 @@ private[spark] final class ReductionPlanner(
   private def bound(over: AtomBound, tables: Seq[LocalLayout.TableSummary]): Option[InequalityBound] = {
     val (lowRead, highRead) = (graph.atoms(over.lowAtom).read, graph.atoms(over.highAtom).read)
     for {
-      low <- TableRead.rebound(over.low, copiesOf(lowRead).columnOf)
-      high <- TableRead.rebound(over.high, copiesOf(highRead).columnOf)
-      (lowTable, highTable) = (tables(indexOf(lowRead)), tables(indexOf(highRead)))
+      low <- inLayout(lowRead, over.low)
+      high <- inLayout(highRead, over.high)
+      (lowTable, highTable) = (withFacts(tables, lowRead), withFacts(tables, highRead))
       bound <- LayoutBounds.of(
         over.bound,
         numberOf(over.lowAtom),

@@ -125,6 +125,7 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
     }
     for (query <- listener if run ne first) {
       SurvivorService.reportLayout(run.generation, query)
+      run.generation.reportFactsTo(query)
       run.tables.foreach(_.reportTo(query))
     }
     run

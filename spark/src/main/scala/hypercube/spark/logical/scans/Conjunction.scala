@@ -2,6 +2,7 @@ package hypercube.spark.logical.scans
 
 import scala.collection.mutable
 
+import hypercube.spark.logical.LookedUp
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, ExprId}
 
 /**
@@ -46,7 +47,8 @@ private final case class UnionBranch(conjunction: Conjunction, values: Map[ExprI
 private final case class KnownColumns(values: Map[ExprId, Expression], origins: Map[ExprId, Expression] = Map.empty) {
   def ++(other: KnownColumns): KnownColumns = KnownColumns(values ++ other.values, origins ++ other.origins)
 
-  def traced: Map[ExprId, Expression] = origins ++ values
+  def traced: Map[ExprId, Expression] =
+    origins ++ values.filterNot { case (id, value) => value.isInstanceOf[LookedUp] && origins.contains(id) }
 
   def only(ids: Set[ExprId]): KnownColumns =
     KnownColumns(values.view.filterKeys(ids).toMap, origins.view.filterKeys(ids).toMap)

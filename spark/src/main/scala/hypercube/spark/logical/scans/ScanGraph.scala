@@ -1,7 +1,7 @@
 package hypercube.spark.logical.scans
 
 import hypercube.core.reduce.Quorum
-import hypercube.spark.logical.{TableKey, TableRead, ValueBound}
+import hypercube.spark.logical.{Fact, TableKey, TableRead, ValueBound, ValueRange}
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.DataType
@@ -39,13 +39,16 @@ object ScanGraph {
  *
  * @param isRead whether they are those that the scan must give
  * @param obstacle the name of the nearest operator above the scan that no reduction passes
+ * @param factRanges filters that a layout can apply if it has their facts. Like the next, they are bound to the table's columns
  */
 final case class ScanAtom(
     scan: Int,
     read: TableRead,
     isRead: Boolean,
     obstacle: Option[String],
-    groupings: Option[Groupings])
+    groupings: Option[Groupings],
+    factRanges: Seq[(Fact, ValueRange)],
+    factPredicates: Seq[Expression])
 
 /**
  * A row of these hops is needed only if so many of their rows have its variables, and are close to it by the clock.

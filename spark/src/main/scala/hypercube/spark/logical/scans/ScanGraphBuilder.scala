@@ -1,7 +1,7 @@
 package hypercube.spark.logical.scans
 
 import hypercube.spark.logical.FlattenedJoins.substitute
-import hypercube.spark.logical.{JoinEquality, TableRead, ValueBound, ValueBounds, ValueRange}
+import hypercube.spark.logical.{Fact, JoinEquality, LookedUp, TableRead, ValueBound, ValueBounds, ValueRange}
 import hypercube.spark.runtime.codegen.WordTypes
 import scala.collection.mutable
 
@@ -23,13 +23,19 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
 
   def result: ScanGraph = {
     val atoms = tables.map { table =>
-      val read = TableRead.of(table.scan.table, table.symbols, filters(table))
+      val (folded, plain) = filters(table).partition(_.exists(FactFolding.isFolded))
+      val read = TableRead.of(table.scan.table, table.symbols, plain)
+      val (predicates, ranges) =
+        folded.partitionMap(test => Some(FactFolding.rangesIn(test)).filter(_.nonEmpty).toRight(test))
       ScanAtom(
         table.scan.number,
         read,
         table.isRead,
         rules.obstacles.get(table.scan.number).map(_.nodeName),
-        groupings.get(table.scan.number).filter(_ => table.isRead))
+        groupings.get(table.scan.number).filter(_ => table.isRead),
+        ranges.flatten.map { case (fact, range) => fact.copy(child = boundTo(table, fact.child)) -> range },
+        predicates.filter(Fact.allIn(_).forall(_.isExact)).map(boundTo(table, _))
+      )
     }
     val lookups = rules.lookups.toSeq.flatMap(lookup) ++ rules.stageLookups.map(ofStage)
     ScanGraph(atoms, joins.result(), lookups, bounds.result(), quorums.result())
@@ -44,22 +50,25 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
   private def read(conjunction: Conjunction, inherited: Seq[Expression]): Unit = {
     val places = conjunction.witnesses.zipWithIndex.flatMap { case (own, at) => own.symbols.map(_.exprId -> at) }.toMap
     val placeOf = (symbol: Attribute) => places(symbol.exprId)
-    val conditions = (conjunction.conditions.toSeq ++ inherited).filter { condition =>
+    val known = (conjunction.conditions.toSeq ++ inherited).filter { condition =>
       condition.references.nonEmpty && condition.references.forall(symbol => places.contains(symbol.exprId))
     }
-    val (spanning, local) = conditions.partition(_.references.map(placeOf).toSet.size > 1)
+    def spans(condition: Expression) = condition.references.map(placeOf).toSet.size > 1
+    val (spanning, local) = known.filterNot(_.exists(FactFolding.isFolded)).partition(spans)
+    val (factBounds, factFilters) = FactFolding.restated(conjunction.witnesses.toSeq, known).partition(spans)
     val (equations, others) = spanning.partitionMap(condition => equated(condition).toLeft(condition))
     val variables = classesOf(equations)
     val present = spanning.collect { case equal: EqualTo => equated(equal) }.flatten.flatten.map(IsNotNull)
     val carried = if (others.isEmpty) Nil else ValueBounds.ranges(local ++ others, placeOf).flatMap(within.tupled)
-    val byWitness = (local ++ carried ++ present).groupBy(condition => placeOf(condition.references.head))
+    val byWitness =
+      (local ++ carried ++ present ++ factFilters).groupBy(condition => placeOf(condition.references.head))
     for ((witness, place) <- conjunction.witnesses.zipWithIndex) filter(witness, byWitness.getOrElse(place, Nil))
 
     val hops = hopsOf(variables.zipWithIndex.flatMap { case (equal, variable) => equal.map(_ -> variable) })
     if (hops.size > 1) joins += hops
     val own = witnessesOf(conjunction).collect { case table: TableWitness => table.scan.number -> atomOf(table) }.toMap
     quorums ++= conjunction.icebergs.flatMap(_.over(own))
-    ValueBounds.of(others, placeOf).foreach(bound(_, variables))
+    ValueBounds.of(others ++ factBounds, placeOf).foreach(bound(_, variables))
   }
 
   private def filter(witness: Witness, conditions: Seq[Expression]): Unit = witness match {
@@ -97,15 +106,19 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
   private def overTables(value: Expression): Seq[(Int, Expression)] =
     value.references.toSeq.map(symbol => ownerOf(symbol.exprId)).distinct match {
       case Seq(table: TableWitness) =>
-        Seq(atomOf(table) -> value.transformUp { case symbol: Attribute =>
-          BoundReference(table.scan.table.ordinalOf(symbol).get, symbol.dataType, nullable = true)
-        })
+        val folded = if (LookedUp.isBareIn(value)) FactFolding.withFacts(value, _.references.nonEmpty) else value
+        Seq(atomOf(table) -> boundTo(table, folded))
       case Seq(union: UnionWitness) =>
         union.branches
           .filter(branch => value.references.forall(symbol => branch.values.contains(symbol.exprId)))
           .flatMap(branch => overTables(substitute(value, branch.values)))
       case _ => Nil
     }
+
+  private def boundTo(table: TableWitness, value: Expression): Expression = value.transformUp {
+    case symbol: Attribute =>
+      BoundReference(table.scan.table.ordinalOf(symbol).get, symbol.dataType, nullable = true)
+  }
 
   private def lookup(keys: Seq[(Expression, Expression)]): Option[HopLookup] = {
     val (sources, targets) = keys.flatMap { case (own, other) => symbolIn(own).zip(symbolIn(other)) }.unzip

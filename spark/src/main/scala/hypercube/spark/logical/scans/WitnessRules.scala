@@ -125,17 +125,20 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
 
   /** NOT IN's condition is no equality, so its right side is looked up by nothing, and keeps its NULLs. */
   private def outer(kept: LogicalPlan, optional: LogicalPlan, on: Option[Expression], reader: Reader): KnownColumns = {
-    val left = visit(kept, reader)
+    // A test of a small table's column is one of the left row, by way of the columns that find its partner.
+    val isFolded = idsIn(optional.output).exists(reader.tested) && FactFolding.isLookup(optional)
+    val own = visit(kept, if (isFolded) reader.copy(tested = reader.tested ++ idsIn(on.toSeq)) else reader)
+    val left = if (isFolded) own ++ KnownColumns(FactFolding.ofOptional(optional, on, own.values)) else own
     if (!reader.isRead) left
     else {
       val (conjunction, right) = apart(optional, idsIn(on.toSeq), reader.mayFail)
       conjunction.conditions ++= overSymbols(on.toSeq, right)
       val keys = on.toSeq.flatMap(conjuncts).flatMap {
-        case EqualTo(x, y) => Seq(x -> y, y -> x).map { case (own, other) => (own, left.traced, other) }
-        case EqualNullSafe(x, y) => Seq(x -> y, y -> x).map { case (own, other) => (own, left.values, other) }
+        case EqualTo(x, y) => Seq(x -> y, y -> x).map { case (key, other) => (key, own.traced, other) }
+        case EqualNullSafe(x, y) => Seq(x -> y, y -> x).map { case (key, other) => (key, own.values, other) }
         case _ => Nil
       }
-      lookups += keys.map { case (own, columns, other) => substitute(own, columns) -> substitute(other, right.values) }
+      lookups += keys.map { case (key, columns, other) => substitute(key, columns) -> substitute(other, right.values) }
       left ++ right.vouchingOnlyFor(Set.empty)
     }
   }

@@ -1,0 +1,114 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.fuzz.Snapshots;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every account both pays and is paid, so only a bound on the converted amounts thins a path. A few rates are missing. */
+@Tag("slow")
+class FactsTest {
+    private static final int ROWS = 6000;
+    private static final int FEW_SURVIVORS = ROWS / 3;
+    private static final String RATE = " rates r ON r.currency = t.currency AND r.day = CAST(t.sent AS DATE)";
+
+    private final SparkSession spark = LocalSpark.session(Map.of("spark.hypercube.eager", true));
+
+    @BeforeEach
+    void defineTables() {
+        Snapshots.define(spark, "t", """
+            SELECT id, id %% 1000 AS src, pmod(hash(id), 1000) AS dst, nullif('C' || id %% 7, 'C6') AS currency,
+              timestamp_seconds(pmod(hash(id, 1), 86400 * 9)) AS sent, CAST(id %% 13 AS INT) AS units,
+              CAST(nullif(pmod(hash(id, 2), 100000), 7) / 100 AS DECIMAL(14, 2)) AS amount
+            FROM range(%d)""".formatted(ROWS));
+        Snapshots.define(spark, "rates", """
+            SELECT 'C' || id % 6 AS currency, date_from_unix_date(CAST(id DIV 6 AS INT)) AS day,
+              CAST(0.5 + pmod(hash(id), 999983) / 1e6 AS DECIMAL(9, 6)) AS rate
+            FROM range(60) WHERE id % 11 > 0""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t.amount * r.rate AS usd FROM t JOIN" + RATE,
+                "round(t.amount * r.rate, 2) AS usd FROM t JOIN" + RATE,
+                "t.amount * coalesce(r.rate, 1) AS usd FROM t LEFT JOIN" + RATE,
+                "CAST(t.amount AS DOUBLE) / r.rate AS usd FROM t JOIN" + RATE,
+                "CASE WHEN t.currency = 'C0' THEN t.amount ELSE t.amount * r.rate END AS usd FROM t LEFT JOIN" + RATE,
+                "t.amount * r.rate AS usd FROM t JOIN rates r ON r.currency = t.currency AND r.day = DATE '1970-01-05'",
+                "t.amount * (t.units + 1) AS usd FROM t"
+            })
+    void aBoundSeesThroughALookupOrAProduct(String hop) {
+        long left = survivors(path(hop));
+        assertTrue(left < FEW_SURVIVORS, left + " survivors");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t.amount * r.rate > 1200", "t.amount < r.rate * 50", "t.amount % r.rate < 0.05"})
+    void soDoesAFilter(String filter) {
+        assertTrue(survivors("SELECT count(*), sum(t.id) FROM t JOIN" + RATE + " WHERE " + filter) < ROWS / 5);
+    }
+
+    /** The two joins have the same condition, and yet not the same partner. */
+    @Test
+    void aLookupThatFindsSeveralPartnersIsNoFact() {
+        survivors("""
+            SELECT count(*), sum(a.id), sum(b.id) FROM t a JOIN t b ON b.src = a.dst
+            JOIN rates p ON p.currency = a.currency AND p.day < DATE '1970-01-04'
+            JOIN rates q ON q.currency = a.currency AND q.day < DATE '1970-01-04'
+            WHERE b.amount < a.amount + 900 * p.rate - 900 * q.rate""");
+    }
+
+    @Test
+    void aFactRaisesNoErrorForARowThatNoQueryWants() {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        survivors(path("t.amount / t.units AS usd FROM t WHERE t.units <> 0"));
+        survivors(path("t.amount / t.units * r.rate AS usd FROM t JOIN" + RATE + " WHERE t.units <> 0"));
+    }
+
+    /** Zeros are errors under ANSI, and nulls without it. A payment's day, and so its rate, depends on the zone. */
+    @Test
+    void queriesUnderOtherSettingsShareNoFact() {
+        var sql = path("t.amount / t.units * r.rate AS usd FROM t JOIN" + RATE + " WHERE t.units <> 0");
+        for (String zone : List.of("UTC", "Pacific/Auckland", "America/Los_Angeles", "UTC")) {
+            for (boolean isAnsi : List.of(false, true)) {
+                spark.conf().set("spark.sql.session.timeZone", zone);
+                spark.conf().set("spark.sql.ansi.enabled", isAnsi);
+                assertEquals(!isAnsi, survivors(sql) < FEW_SURVIVORS);
+            }
+        }
+    }
+
+    @Test
+    void aNewVersionOfTheSmallTableHasFactsOfItsOwn() {
+        var sql = path("t.amount * r.rate AS usd FROM t JOIN" + RATE);
+        survivors(sql);
+        Snapshots.define(spark, "rates", "SELECT currency, day, CAST(2 - rate AS DECIMAL(9, 6)) AS rate FROM rates");
+        assertTrue(survivors(sql) < FEW_SURVIVORS);
+    }
+
+    private static String path(String hop) {
+        return "WITH hop AS (SELECT t.id, t.src, t.dst, " + hop + ") SELECT a.id, b.id FROM hop a JOIN hop b"
+                + " ON b.src = a.dst AND b.usd BETWEEN a.usd * 0.98 AND a.usd";
+    }
+
+    /** Checks the answer too. */
+    private long survivors(String sql) {
+        var expected = Outcome.pairwise(spark, sql);
+        var scans = Outcome.inABatch(spark, sql)
+                .assertAnswer(expected)
+                .report()
+                .estimate()
+                .scans();
+        assertTrue(scans.size() > 0, "It was not reduced");
+        return scans.stream().mapToLong(scan -> scan.rows()).sum();
+    }
+}
