@@ -127,7 +127,12 @@ final class CandidateRows {
 
     /** About how many rows it takes at a key. */
     double rowsPerKey() {
-        return (live == null ? shard.size() : live.count) / (1.0 + groups.ordinary());
+        return liveRows() / (1.0 + groups.ordinary());
+    }
+
+    /** Those that it may take, at all keys. */
+    int liveRows() {
+        return live == null ? shard.size() : live.count;
     }
 
     void takeHeavy(int heavy) {

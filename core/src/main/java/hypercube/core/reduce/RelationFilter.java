@@ -14,9 +14,33 @@ final class RelationFilter {
     private final List<PredicateCache.CachedPredicate> predicates;
 
     RelationFilter(ReductionPlan.Relation relation, PredicateCache cache) {
-        this.facts = cache.facts;
-        this.ranges = relation.ranges();
-        this.predicates = relation.predicates().stream().map(cache::get).toList();
+        this(
+                cache.facts,
+                relation.ranges(),
+                relation.predicates().stream().map(cache::get).toList());
+    }
+
+    private RelationFilter(
+            ShardFacts facts, List<RangeFilter> ranges, List<PredicateCache.CachedPredicate> predicates) {
+        this.facts = facts;
+        this.ranges = ranges;
+        this.predicates = predicates;
+    }
+
+    /** Whether a range asks for more than that a column is not null. */
+    boolean hasLimits() {
+        return ranges.stream().anyMatch(range -> !range.equals(RangeFilter.notNull(range.column())));
+    }
+
+    /** What is left to test of the rows {@link #inRanges}. */
+    RelationFilter withoutRanges() {
+        return new RelationFilter(facts, List.of(), predicates);
+    }
+
+    long[] inRanges(KeyedShard shard) {
+        long[] passing = RowSets.all(shard.size());
+        ranges.forEach(range -> RangeSketch.keep(facts, shard, range, passing));
+        return passing;
     }
 
     /** Moves those of the first {@code count} rows that pass to the front, and returns how many they are. */
@@ -32,8 +56,7 @@ final class RelationFilter {
 
     /** All the shard's rows that pass. */
     long[] scan(KeyedShard shard, Runnable stopIfCancelled) {
-        long[] passing = RowSets.all(shard.size());
-        ranges.forEach(range -> shard.column(range.column()).keep(range, passing));
+        long[] passing = inRanges(shard);
         predicates.forEach(predicate -> predicate.keep(shard, passing, stopIfCancelled));
         return passing;
     }

@@ -25,6 +25,9 @@ final class ShardReduction implements ShardRevision.Host {
     private static final int SAMPLED_ROWS = 8192;
     private static final int LEAST_SAMPLED_ROWS = 16;
 
+    /** With a leading row for so many keys, scanning an atom's ranges is cheaper than testing the rows that are reached. */
+    private static final int KEYS_WORTH_A_SCAN = 2;
+
     private final ReductionPlan plan;
     private final LocalLayout layout;
     private final List<FactColumn> facts;
@@ -175,7 +178,7 @@ final class ShardReduction implements ShardRevision.Host {
     }
 
     @Override
-    public CandidateRows candidates(AtomCopy rows, boolean getsMasks) {
+    public CandidateRows candidates(AtomCopy rows, boolean getsMasks, long leadingRows) {
         KeyedShard shard = shard(rows);
         RelationFilter filter = filters.get(rows.atom());
         LiveRows known = live.get(rows);
@@ -183,6 +186,12 @@ final class ShardReduction implements ShardRevision.Host {
             return new CandidateRows(shard, filter.facts, known, null, getsMasks || known.masks != null);
         }
         int[] covered = coveredRows.apply(rows);
+        if (covered == null
+                && filter.hasLimits()
+                && KEYS_WORTH_A_SCAN * leadingRows > shard.groups().ordinary()) {
+            var inRanges = LiveRows.ofBitmap(shard.size(), filter.inRanges(shard));
+            return new CandidateRows(shard, filter.facts, inRanges, filter.withoutRanges(), getsMasks);
+        }
         return new CandidateRows(
                 shard,
                 filter.facts,

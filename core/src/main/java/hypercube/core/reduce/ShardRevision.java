@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 final class ShardRevision {
     /** What the revision needs of the shard. */
     interface Host {
-        CandidateRows candidates(AtomCopy rows, boolean getsMasks);
+        /** @param leadingRows how many rows of the first end will look for partners among these */
+        CandidateRows candidates(AtomCopy rows, boolean getsMasks, long leadingRows);
 
         /** What the rows of each key are sorted by, or -1. */
         int orderColumn(int atom);
@@ -56,8 +57,13 @@ final class ShardRevision {
                     .filter(semiJoin -> semiJoin.target() == end)
                     .toList();
             boolean getsMasks = own.stream().anyMatch(SemiJoin::carriesMasks);
+            long leadingRows = end == 0
+                    ? 0
+                    : Stream.of(candidates[0])
+                            .mapToLong(CandidateRows::liveRows)
+                            .sum();
             candidates[end] = revise.ends().get(end).stream()
-                    .map(rows -> host.candidates(rows, getsMasks))
+                    .map(rows -> host.candidates(rows, getsMasks, leadingRows))
                     .toArray(CandidateRows[]::new);
             if (!own.isEmpty()) {
                 results[end] = Arrays.stream(candidates[end])
