@@ -66,7 +66,8 @@ class WitnessRulesTest {
             SELECT *, lag(turn) OVER (PARTITION BY src ORDER BY at) FROM pay                           | 4
             SELECT *, rank() OVER (ORDER BY at) FROM pay                                               | 400
             SELECT src, at, explode(array(turn, dst)) FROM pay                                         | 1
-            SELECT * FROM pay FULL JOIN account ON number = dst AND flag = turn                        | 1, 1
+            SELECT * FROM pay FULL JOIN account ON number = dst AND flag = turn                        | 1, 0
+            SELECT * FROM pay FULL JOIN account ON number = dst AND flag < turn                        | 1, 1
             """)
     void aScanKeepsWhatItsRuleSays(String hop, String left) {
         var scans = scans(FROM_THE_SEED.formatted(hop)).stream().skip(1);
