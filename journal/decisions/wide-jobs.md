@@ -95,6 +95,10 @@ Only the silent end of a link is left out of the tree. Blaming both ends would l
 
 **A wrong guess:** that trying another tree would always do. With every link cut, the simulation found one column of the grid in each try, which would take 18 s at 250 machines. Now an executor that two trees have missed is called directly.
 
+With a safeguard taken out, a test failed for each of these: running once, order, passing over a call that never came, the time limits, the inbox's name, the limit on answers, and leaving out the silent.
+So did one for each of: a single relaunch, a job planned before a loss, giving way to a lost stage, and telling a lane's failure at once.
+`faults/run layered` on four machines kept every promise in two runs: one with two killed executors, and one with `directPeers=1`, two frozen executors and a cut link.
+
 ## Relaunching after a loss
 
 | Option | |
