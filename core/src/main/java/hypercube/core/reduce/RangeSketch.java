@@ -18,6 +18,10 @@ final class RangeSketch {
     static final int SCANS_WORTH_MAKING = 6;
 
     private static final int BUCKETS = 128;
+
+    /** So few rows are read from a list, in which their cache misses overlap. */
+    private static final int LISTED_ONE_IN = 8;
+
     private static final int SAMPLED_ROWS = 4096;
     private static final int BATCH_ROWS = 1024;
     private static final long ONES = 0x0101010101010101L;
@@ -67,9 +71,16 @@ final class RangeSketch {
         int[] ends = new int[2];
         findBuckets(new long[] {range.low(), range.high()}, ends.length, ends);
         long[] atEnds = split(known, ends[0], ends[1], bits);
-        column.keep(range, atEnds);
-        for (int at = 0; at < bits.length; at++) {
-            bits[at] |= atEnds[at];
+        int count = RowSets.count(atEnds);
+        if (count > size / LISTED_ONE_IN) {
+            column.keep(range, atEnds);
+            Arrays.setAll(bits, at -> bits[at] | atEnds[at]);
+            return;
+        }
+        int[] rows = new int[count];
+        RowSets.append(atEnds, 0, size, rows, 0);
+        for (int i = 0, kept = column.keep(range, rows, count); i < kept; i++) {
+            RowSets.add(bits, rows[i]);
         }
     }
 

@@ -93,8 +93,8 @@ private[layout] final class LayoutFacts(layout: ClusterLayout) {
 
 private[layout] object LayoutFacts {
 
-  /** Making a fact costs about as much as so many reductions. */
-  private val LeastUses = 4
+  /** Making a fact costs about as much as so many queries gain by it. */
+  private val LeastUses = 8
 
   /** Copies of the small tables are a small part of the rows that the layout has moved. */
   private val RowsForACopiedOne = 20
