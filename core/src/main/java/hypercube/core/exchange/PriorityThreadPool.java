@@ -12,12 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 
 /**
- * An executor's threads for work on its layout. Each operation is due a fixed part of the cores from its start, and the
- * one that is furthest behind goes first. So a selective query does not wait behind the passes of a large one, and a
- * large one is not put back for as long as selective ones keep coming. Work that many queries wait for is not put back
+ * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
+ * selective query does not wait behind the passes of a large one. Work that many queries wait for is not put back
  * beyond a point, and of such work the oldest goes first, so that it ends bit by bit and not all at the last.
  */
 public final class PriorityThreadPool implements AutoCloseable {
@@ -26,10 +24,7 @@ public final class PriorityThreadPool implements AutoCloseable {
     /** More than an analyst's selective query takes of one executor. */
     private static final long SHARED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** So many operations can each have the part of the cores that is due to them. Memory admits about half as many large ones. */
-    private static final int PARTS = 32;
-
-    private record Piece(long dueNanos, long account, long arrival, Runnable work) implements Runnable {
+    private record Piece(long servedNanos, long account, long arrival, Runnable work) implements Runnable {
         @Override
         public void run() {
             work.run();
@@ -38,17 +33,9 @@ public final class PriorityThreadPool implements AutoCloseable {
 
     private final ThreadPoolExecutor threads;
     private final AtomicLong arrivals = new AtomicLong();
-    private final LongSupplier nanoTime;
-    private final long originNanos;
 
     public PriorityThreadPool(int cores, ThreadFactory factory) {
-        this(cores, factory, System::nanoTime);
-    }
-
-    PriorityThreadPool(int cores, ThreadFactory factory, LongSupplier nanoTime) {
-        this.nanoTime = nanoTime;
-        this.originNanos = nanoTime.getAsLong();
-        var order = Comparator.comparingLong(Piece::dueNanos)
+        var order = Comparator.comparingLong(Piece::servedNanos)
                 .thenComparingLong(Piece::account)
                 .thenComparingLong(Piece::arrival);
         var queue =
@@ -64,9 +51,6 @@ public final class PriorityThreadPool implements AutoCloseable {
         private final long mostCountedNanos;
         private final long headStartNanos;
 
-        /** When it first had work. Waiting for memory or for a covering query earns it nothing. */
-        private final AtomicLong startNanos = new AtomicLong(-1);
-
         private Account(long mostCountedNanos, long headStartNanos) {
             this.headStartNanos = headStartNanos;
             this.mostCountedNanos = mostCountedNanos;
@@ -80,10 +64,10 @@ public final class PriorityThreadPool implements AutoCloseable {
             var done = new CompletableFuture<Void>();
             var left = new AtomicInteger(pieces);
             var failure = new AtomicReference<Throwable>();
-            long due = dueNanos();
+            long served = Math.min(servedNanos.get(), mostCountedNanos) - headStartNanos;
             for (int index = 0; index < pieces; index++) {
                 int piece = index;
-                threads.execute(new Piece(due, number, arrivals.incrementAndGet(), () -> {
+                threads.execute(new Piece(served, number, arrivals.incrementAndGet(), () -> {
                     attempt(() -> work.accept(piece), failure);
                     if (left.decrementAndGet() > 0) {
                         return;
@@ -100,15 +84,6 @@ public final class PriorityThreadPool implements AutoCloseable {
 
         public long servedNanos() {
             return servedNanos.get();
-        }
-
-        /** When its part of the cores would have given it what it has had. Within its head start, before all others. */
-        private long dueNanos() {
-            startNanos.compareAndSet(-1, nanoTime.getAsLong() - originNanos);
-            long served = Math.min(servedNanos.get(), mostCountedNanos);
-            return served < headStartNanos
-                    ? served - headStartNanos
-                    : startNanos.get() + (served - headStartNanos) * PARTS / threads.getCorePoolSize();
         }
 
         /** Errors are caught too, or the other members would wait for ever for one that has run out of memory. */

@@ -6,16 +6,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SharedAccountTest {
-    private final AtomicLong nanos = new AtomicLong();
-
     @Test
     void workThatManyWaitForGoesBetweenLightAndHeavyQueriesAndTheOldestFirst() {
-        try (var pool = new PriorityThreadPool(1, Thread::new, nanos::get)) {
+        try (var pool = new PriorityThreadPool(1, Thread::new)) {
             var older = served(pool.newSharedAccount(), 400);
             var younger = served(pool.newSharedAccount(), 260);
             var heavy = served(pool.newAccount(), 260);
@@ -36,7 +33,7 @@ class SharedAccountTest {
 
     @Test
     void anInteractiveQueryGoesFirstUntilItProvesHeavy() {
-        try (var pool = new PriorityThreadPool(1, Thread::new, nanos::get)) {
+        try (var pool = new PriorityThreadPool(1, Thread::new)) {
             var selective = served(pool.newInteractiveAccount(), 20);
             var heavy = served(pool.newInteractiveAccount(), 260);
             var gate = new CompletableFuture<Void>();
@@ -50,25 +47,6 @@ class SharedAccountTest {
             gate.complete(null);
             all.join();
             assertEquals(List.of("selective", "of a batch", "heavy"), order);
-        }
-    }
-
-    @Test
-    void aHeavyQueryThatHasWaitedGoesBeforeNewOnesButNotBeforeAnInteractiveOne() {
-        try (var pool = new PriorityThreadPool(1, Thread::new, nanos::get)) {
-            var heavy = served(pool.newAccount(), 20);
-            var gate = new CompletableFuture<Void>();
-            pool.newInteractiveAccount().forEach(1, any -> gate.join());
-
-            List<String> order = new CopyOnWriteArrayList<>();
-            var ofHeavy = heavy.forEach(1, any -> order.add("heavy"));
-            var ofEarly = pool.newAccount().forEach(1, any -> order.add("early"));
-            nanos.set(TimeUnit.HOURS.toNanos(1));
-            var ofLate = pool.newAccount().forEach(1, any -> order.add("late"));
-            var ofInteractive = pool.newInteractiveAccount().forEach(1, any -> order.add("interactive"));
-            gate.complete(null);
-            CompletableFuture.allOf(ofHeavy, ofEarly, ofLate, ofInteractive).join();
-            assertEquals(List.of("interactive", "early", "heavy", "late"), order);
         }
     }
 
