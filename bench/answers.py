@@ -19,9 +19,9 @@ MOST_ROWS_KEPT = 100_000
 
 
 class KeptAnswers:
-    def __init__(self, tables, memory=None):
+    def __init__(self, tables, memory=None, native=True):
         self.folder = tables.work / f"answers-{tables.label}"
-        self.tables, self.memory = tables, memory
+        self.tables, self.memory, self.native = tables, memory, native
         self.reader = duckdb.connect(config={"threads": engine.cores()})
         self.reader.execute("SET enable_progress_bar = false")
 
@@ -70,7 +70,7 @@ class KeptAnswers:
 
     @functools.cached_property
     def _oracle(self):
-        return oracle.Oracle(self.tables, native=True, memory=self.memory)
+        return oracle.Oracle(self.tables, native=self.native, memory=self.memory)
 
     def _count_lacking(self, whole, part):
         return self.reader.execute(f"SELECT count(*) FROM ({as_text(whole)} EXCEPT ALL {as_text(part)})").fetchone()[0]

@@ -38,7 +38,7 @@ class ClusterFiles(Engine):
         if not urls:
             sys.exit(f"There is nothing to copy into {folder}.")
         folder.mkdir(parents=True)
-        self._fs("-get", *urls, folder.resolve().as_uri())
+        self._fs("-get", "-t", "8", *urls, folder.resolve().as_uri())
 
     def _fs(self, *words: str) -> str:
         process = self._launch("cluster", "fs", *self.place, "--", *words, stdin=subprocess.DEVNULL)

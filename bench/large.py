@@ -62,6 +62,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--load-only", dest="steps", action="store_const", const=LOADING_STEPS, help="stop before the night")
     add("--workload", choices=LARGE_WORKLOADS, help="(default: varied)")
     add("--whole", type=int, default=60, metavar="N", help="results to copy whole, and to recheck (default: 60)")
+    add("--copy-tables", action="store_true", help="while loading, copy the generated files to WORK for DuckDB")
     add("--queries", type=int, help="(default: 2000)")
     add("--query-seed", type=int, help="another night over the same data (default: --seed)")
     add("--watchlist", action="store_true", help="time an analyst's queries beside the night")
@@ -133,7 +134,7 @@ class LargeRun:
         work = {
             "wait": self.await_cluster,
             "generate": self.data.generate,
-            "load": self.data.load,
+            "load": lambda: self.data.load(self.options.copy_tables),
             "night": self.run_night,
             "census": self.count_killed,
             "sample": self.draw_sample,

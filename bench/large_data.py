@@ -52,10 +52,14 @@ class LargeData:
             list(shells.map(self.system.shell, scripts))
         self.record.add(generated_bytes=self.cluster.files.size_bytes(self.url))
 
-    def load(self) -> None:
+    def load(self, copy_tables: bool) -> None:
         sources = {table: f"{self.url}/{table}" for table in self.tables.names}
         if not self._is_loaded():
-            self._load(WITHOUT_LAST_DAY, *(f"{table}={source}" for table, source in sources.items()))
+            with ThreadPoolExecutor() as beside:
+                copying = beside.submit(self._copy, sources) if copy_tables else None
+                self._load(WITHOUT_LAST_DAY, *(f"{table}={source}" for table, source in sources.items()))
+                if copying:
+                    copying.result()
         self.cluster.files.delete(*sources.values())
         self.record.keep("loading-nodes", sorted(self.cluster.nodes))
         self.record.add(store_bytes=self.cluster.files.size_bytes(f"{cluster_files.ROOT}/hypercube"))
@@ -66,6 +70,14 @@ class LargeData:
         self.record.add(day_appended=is_missing)
         source = f"{self.url}/{'today' if is_missing else 'nothing'}"
         return self._load(WITH_LAST_DAY, "--append", f"{self.tables.main}={source}")
+
+    def _copy(self, sources: dict[str, str]) -> None:
+        """Puts the generated files where `conclude` would otherwise generate them again."""
+        tables = LargeTables(self.record.facts["workload"], self.rows, self.record.facts["seed"], self.record.folder.parent)
+        with tables.new_local() as folder:
+            self.cluster.files.fetch([*sources.values(), f"{self.url}/today"], folder)
+            for file in (folder / "today").glob("*.parquet"):
+                file.rename(folder / tables.main / file.name)
 
     def _is_loaded(self) -> bool:
         return self.cluster.latest_load_key.startswith(f"{self.label} ")

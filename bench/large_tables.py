@@ -1,7 +1,9 @@
 """The nights that a large run knows, and the Spark SQL from which a cluster makes their tables."""
 
+import contextlib
 import shutil
 import string
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,6 +54,7 @@ class LargeTables:
         self.main, self.newest = newest_day
         self.names, self.work = LARGE_WORKLOADS[workload].tables, work
         self.label = f"large-{workload}-{rows}-{seed}"
+        self.folder = work / f"data-{self.label}"
         script = string.Template(LARGE_WORKLOADS[workload].script.read_text())
         counts = {f"{name}_count": max(64, rows * count // 10**6) for name, count in FOR_A_MILLION_TRADES.items()}
         self.views = script.substitute(counts, rows=rows, seed=seed)
@@ -63,14 +66,21 @@ class LargeTables:
 
     def local(self) -> Path:
         """The folder on this machine that holds a folder of Parquet files for each table, for DuckDB to read."""
-        folder, unfinished = self.work / f"data-{self.label}", self.work / f"unfinished-{self.label}"
-        if not folder.exists():
-            shutil.rmtree(unfinished, ignore_errors=True)
-            writes = [write_to((unfinished / name).resolve().as_uri(), f"SELECT * FROM {name}") for name in self.names]
-            generator = engine.Engine(["--home", self.work / "generator"], self.work)
-            generator.shell([*self.statements(engine.cores()), *writes])
-            unfinished.rename(folder)
-        return folder
+        if not self.folder.exists():
+            with self.new_local() as unfinished:
+                writes = [write_to((unfinished / name).resolve().as_uri(), f"SELECT * FROM {name}") for name in self.names]
+                generator = engine.Engine(["--home", self.work / "generator"], self.work)
+                generator.shell([*self.statements(engine.cores()), *writes])
+        return self.folder
+
+    @contextlib.contextmanager
+    def new_local(self) -> Iterator[Path]:
+        """Gives a path that does not exist yet, and makes it the local folder once it has been filled."""
+        unfinished = self.work / f"unfinished-{self.label}"
+        for folder in (unfinished, self.folder):
+            shutil.rmtree(folder, ignore_errors=True)
+        yield unfinished
+        unfinished.rename(self.folder)
 
 
 def write_to(url: str, rows: str) -> str:

@@ -45,17 +45,20 @@ def texts_of(facts: dict[str, Any]) -> dict[Path, str]:
 
 
 def check(folder: Path, facts: dict[str, Any], by_duckdb: int, work: Path, memory: str | None) -> dict[str, Any]:
-    """Has DuckDB judge the first `by_duckdb` results, and Spark's answers all that they can. Needs DuckDB."""
+    """DuckDB judges the first `by_duckdb` results that it can finish, and Spark's answers all that they can."""
     from answers import KeptAnswers, summarise
 
     tables = LargeTables(facts["workload"], facts["transfers"], facts["seed"], work)
-    answers, texts, names = KeptAnswers(tables, memory), texts_of(facts), results_in(folder / "night")
+    answers, texts, names = KeptAnswers(tables, memory, native=False), texts_of(facts), results_in(folder / "night")
 
     def digest(side: str, name: Path) -> Any:
         return summarise(answers.reader, f"read_parquet('{folder / side / name}/*.parquet')")
 
     by_spark = {name: digest("night", name) == digest("spark", name) for name in results_in(folder / "spark")}
-    by_peer = {name: answers.check(texts[name], folder / "night" / name) for name in names[:by_duckdb]}
+    by_peer: dict[Path, bool] = {}
+    for name in names:
+        if len(by_peer) < by_duckdb and can_answer(answers, texts[name]):
+            by_peer[name] = answers.check(texts[name], folder / "night" / name)
     return {
         "copied": len(names),
         "checked": len(by_spark | by_peer),
@@ -64,3 +67,11 @@ def check(folder: Path, facts: dict[str, Any], by_duckdb: int, work: Path, memor
         "unchecked": [str(name) for name in names if name not in by_spark | by_peer],
         "wrong": [str(name) for name in names if not (by_spark.get(name, True) and by_peer.get(name, True))],
     }
+
+
+def can_answer(answers: Any, sql: str) -> bool:
+    try:
+        answers.keep(sql)
+    except SystemExit as out_of_memory:
+        print(out_of_memory)
+    return bool(answers.has(sql))
