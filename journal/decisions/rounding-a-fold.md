@@ -99,4 +99,7 @@ The price is that a percent more of all rows must buy a percent of the busiest's
 Rings of four and five gain less. Without limits, a ring of five shipped 1.7 times the rows to take a sixth off the busiest's, and its search took up to 6.7 s. So all rows may grow by a third at most, and only folds of 11,000 points are tried,
 which takes under 0.4 s. Of 287 counts, 217 then miss 1.15 for the ring of four, where 236 did, and 266 for the ring of five, where all did.
 
+One pair of runs on a crowded machine, with 6 million transfers and `--workers 41`, gave the same count. The busiest cell had 842,000 rows against 1,138,000, and the command took 149 CPU seconds against 114.
+So a packed fold costs more in all, and pays only if the workers really are separate.
+
 Without `--workers`, the planner's model of time decides. It also counts that each point looks at all its tiles' rows, and on 31 and 32 machines it keeps the old fold.

@@ -191,3 +191,25 @@ The run says little about 1,000 machines: at this size a large message still goe
 **Questions.** No real machine has run with security, or the securities night. Does a worker of 8 cores and 32 GB hold 24 million trades through a night with a power cut, within its memory and scratch space?
 And does [giving every reduction a part of the cores](../decisions/long-reductions.md) shorten the varied night's end and its waits for memory? Both need workers with their real share of the rows, and the second needs round trips and uneven hosts.
 One computer has the memory for three or four such workers, which share their cores. Eight are the fewest of which a loss is a small part.
+
+| Cold, secure, 192 million rows | Varied, `1bfc2d06` | Varied, `e9f2ee29` | Securities, `e9f2ee29` |
+|---|--:|--:|--:|
+| Queries | 2,000 | 2,000 | 200 |
+| Fault | None | None, and nothing to append | A power cut at 181 s |
+| The night, s | 238 | 257 | 322 |
+| The append; the first layout, s | 17; 28 | 15; 25 | 27; 63 |
+| The first result, s from the append's start | 79 | 85 | 139 |
+| Executors busy | 51% | 47% | 40% |
+| Executors' CPU time for a row and query, ns | 19 | 19 | 196 |
+| The gateway's CPU time for a query, s | 0.31 | 0.32 | 1.57 |
+| Spark's tasks for a query | 1.5 | 1.5 | 42 |
+| The most that a query shuffled, over its estimate | 1.0 | 1.0 | 1.34 |
+
+No query failed or ran twice. The first build was the second with the one changed class put back. The two varied nights have one digest of all rows, and their samples were not checked.
+Of 30 whole securities answers, Spark's own operators finished 19 within their time, and all 19 are equal.
+
+**Security and the securities night hold:** no worker had under 4.6 GB of memory or 18 GB of scratch free, and the lost shards were back after 12 s. **But that night is 6.5 times too dear** for the 30 ns that a full night allows.
+One chain query ran alone for the last 45 s, on under 5 cores. [The other question's answer](../decisions/long-reductions.md#it-gained-nothing-and-was-taken-out) is no.
+
+The cold securities layout kept about 3 of 8 cores busy, while free memory fell by 22 GB in 30 s. In the same JVMs, 40 queries got their layout in about 32 s, with 4.5 cores busy. So we take half of its time for the first touch of the heap and for the compiler, but the two designs also differ.
+The appends passed with every machine idle. The monitors now count one device, and saw 83 GB sent where the night counted 71.
