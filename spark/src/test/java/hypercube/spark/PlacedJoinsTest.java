@@ -333,6 +333,19 @@ class PlacedJoinsTest {
         assertEquals(3, outcome.report().estimate().blocks().get(0).atoms().size());
     }
 
+    /** A condition that needs a lookup comes first, and may be the guard of the band, which is thus tested last. */
+    @Test
+    void aBusyJoinKnowsTheBandThatIsTestedAfterIt() {
+        var sql = """
+                WITH hop AS (SELECT id, reader FROM loans JOIN branches USING (branch) WHERE (id + 1) * (town + 1) > 5)
+                SELECT a.id, b.id FROM hop a JOIN hop b ON a.reader = b.reader AND b.id > a.id AND b.id <= a.id + 30""";
+        run(sql);
+        var frame = spark.sql(sql);
+        frame.collectAsList();
+        String plan = frame.queryExecution().executedPlan().toString();
+        assertTrue(plan.lines().anyMatch(line -> line.matches(".*Join \\[reader.*id#\\d+L \\+ 30.*")), plan);
+    }
+
     /** The side is a join and a grouping of many rows, so only its keys tell that it is small. */
     @Test
     void aSideWithFewGroupsIsCopied() {

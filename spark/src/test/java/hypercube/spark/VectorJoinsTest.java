@@ -1,5 +1,6 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
@@ -81,7 +82,13 @@ class VectorJoinsTest {
             strings = {
                 "abs(a.since - b.since) <= 3",
                 "b.k - 2 * a.since BETWEEN -1 AND 1",
-                "a.until - b.k > 60 AND a.id + b.id > 9"
+                "a.until - b.k > 60 AND a.id + b.id > 9",
+                "abs(a.real - b.real) < 0.3",
+                "a.real - b.real > 84",
+                "abs(a.since + a.until - b.k) <= 1",
+                "b.k / (a.since - 25.5) BETWEEN 1.9 AND 2.1",
+                "try_divide(b.real, a.small) BETWEEN -2.1 AND -1.9",
+                "b.k / a.until BETWEEN 0.9 AND 1.1"
             })
     void aBandOfDifferencesLosesNoPair(String band) {
         SparkSession spark = session(1);
@@ -89,6 +96,24 @@ class VectorJoinsTest {
         List<String> ours = sorted(spark.sql(sql));
         spark.conf().set("spark.hypercube.vector", false);
         assertTrue(ours.equals(sorted(spark.sql(sql))), sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT /*+ BROADCAST(a) */ * FROM a LEFT JOIN b ON b.id BETWEEN a.k AND a.k + a.small",
+                "SELECT /*+ BROADCAST(b) */ * FROM a RIGHT JOIN b ON b.id BETWEEN a.k AND a.k + a.small",
+                "SELECT /*+ BROADCAST(b) */ * FROM a FULL JOIN b ON b.id BETWEEN a.k AND a.k + a.small",
+                "SELECT /*+ BROADCAST(a) */ * FROM a SEMI JOIN b ON b.id BETWEEN a.k AND a.k + a.small",
+                "SELECT * FROM (SELECT /*+ BROADCAST(a) */ * FROM a) WHERE (k, text) NOT IN (SELECT k, text FROM b WHERE id < 90)"
+            })
+    void keepsTheLoneRowsOfABroadcastSide(String sql) {
+        SparkSession spark = session(1);
+        Dataset<Row> ours = spark.sql(sql);
+        List<String> rows = sorted(ours);
+        assertEquals(1, vectorJoins(ours.queryExecution().executedPlan(), false).count());
+        spark.conf().set("spark.hypercube.vector", false);
+        assertTrue(!rows.isEmpty() && rows.equals(sorted(spark.sql(sql))), sql);
     }
 
     @ParameterizedTest

@@ -11,4 +11,15 @@ import java.util.function.Supplier;
  * @param scratchFiles names a new file each time. Whoever writes it deletes it
  * @param checkCancelled throws if the query has been given up. Every loop calls it after about a batch's work
  */
-public record OperatorContext(MemoryBudget memory, Supplier<Path> scratchFiles, Runnable checkCancelled) {}
+public record OperatorContext(
+        MemoryBudget memory, Supplier<Path> scratchFiles, Runnable checkCancelled, IdleCores idleCores) {
+
+    /** For operators that keep to the task's own thread. */
+    public OperatorContext(MemoryBudget memory, Supplier<Path> scratchFiles, Runnable checkCancelled) {
+        this(memory, scratchFiles, checkCancelled, IdleCores.NONE);
+    }
+
+    public OperatorContext withCores(IdleCores cores) {
+        return new OperatorContext(memory, scratchFiles, checkCancelled, cores);
+    }
+}

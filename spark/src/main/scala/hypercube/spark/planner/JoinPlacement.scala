@@ -1,7 +1,7 @@
 package hypercube.spark.planner
 
 import hypercube.spark.layout.reduction.SurvivorScan
-import hypercube.spark.logical.{DeferredColumns, JoinMethod, Repeatability}
+import hypercube.spark.logical.{DeferredColumns, JoinMethod, LaterTest, Repeatability}
 import hypercube.spark.logical.scans.{HopLookups, ImpliedKeys, KeyChoice, OpenBlock, PossibleErrors}
 import hypercube.spark.runtime.{ClusterModel, Magnification}
 import org.apache.spark.sql.catalyst.expressions.{And, AttributeSet, Expression}
@@ -236,7 +236,8 @@ private[planner] object JoinPlacement {
   /** @param movedBy the keys by which the host's rows have been sent, if they have */
   private final case class Probed(plan: LogicalPlan, movedBy: Option[Seq[Expression]]) {
     def joined(guest: LogicalPlan, step: ProbeOrder.Step, method: JoinMethod): Probed =
-      copy(plan = method.applyTo(Join(plan, guest, Inner, step.conditions.reduceOption(And), JoinHint.NONE)))
+      copy(plan = method.applyTo(
+        Join(plan, guest, Inner, (step.conditions ++ step.waiting.map(LaterTest)).reduceOption(And), JoinHint.NONE)))
 
     def keeping(columns: AttributeSet): Probed = copy(plan = Project(plan.output.filter(columns.contains), plan))
   }

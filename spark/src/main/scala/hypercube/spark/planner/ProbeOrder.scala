@@ -61,7 +61,11 @@ private[spark] final class ProbeOrder(block: OpenBlock, mostPartners: TableProbe
         progress.untested.diff(tested),
         if (multiplies) progress.fanOut else fanOut,
         progress.hasMultiplied || multiplies)
-      Step(guest, keys, tested, multiplies, after)
+      val waiting = after.untested.filter { test =>
+        isReady(test) && !Seq(fixed, input.outputSet).exists(test.references.subsetOf) && canTest(test) &&
+        FlattenedJoins.isPlain(test)
+      }
+      Step(guest, keys, tested, waiting.filter(_ => multiplies), multiplies, after)
     }
   }
 
@@ -92,11 +96,15 @@ private[spark] object ProbeOrder {
    */
   final case class Progress(joined: Seq[Int], untested: Seq[Expression], fanOut: Double, hasMultiplied: Boolean)
 
-  /** @param keys each a value of the rows so far, and the guest's that must equal it */
+  /**
+   * @param keys each a value of the rows so far, and the guest's that must equal it
+   * @param waiting conditions between the two that are tested later. Their bounds may spare this step pairs
+   */
   final case class Step(
       guest: Int,
       keys: Seq[(Expression, Expression)],
       conditions: Seq[Expression],
+      waiting: Seq[Expression],
       multiplies: Boolean,
       after: Progress) {
 

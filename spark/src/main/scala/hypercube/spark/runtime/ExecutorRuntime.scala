@@ -22,17 +22,21 @@ import hypercube.spark.layout.ExecutorLayouts
 import hypercube.spark.layout.reduction.SurvivorTransport
 import hypercube.spark.limits.TaskReaper
 import hypercube.spark.runtime.wide.Lanes
-import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{BroadcastBlocks, ExecutorStorage, HeldTasks, RpcEndpoints, ShuffleFiles}
+import org.apache.spark.{SparkEnv, TaskContext}
+import org.apache.spark.sql.hypercube.{
+  BroadcastBlocks,
+  ExecutorStorage,
+  HeldTasks,
+  RpcEndpoints,
+  ShuffleFiles,
+  SparkSchedulerState
+}
 
 /** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val storage = new ExecutorStorage(env)
   private[spark] val files = new ShuffleFiles(env)
   private[spark] val serials = new AtomicLong
-
-  /** The tasks that are at work in a fetch group, and the extra threads that join for them. */
-  private[spark] val joiningThreads = new AtomicInteger
 
   private val broadcasts: BroadcastBlocks = new BroadcastBlocks(env)
   private val passes = new AtomicInteger
@@ -208,6 +212,13 @@ object ExecutorRuntime {
    */
   private def create(env: SparkEnv): ExecutorRuntime =
     CompletableFuture.supplyAsync(() => new ExecutorRuntime(env), new Thread(_, "hypercube-start").start()).join()
+
+  /** Lets this thread work for the task. It is stopped as the task's own would be, and also once the work is given up. */
+  private[spark] def actingFor[T](task: TaskContext, isGivenUp: => Boolean)(work: => T): T = {
+    SparkSchedulerState.actFor(task)
+    try TaskReaper.watching(task.isInterrupted() || isGivenUp)(work)
+    finally SparkSchedulerState.actFor(null)
+  }
 
   /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
   private[spark] def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {

@@ -23,21 +23,12 @@ public record BandBound(
     private static final BigInteger LEAST_WORD = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_WORD = BigInteger.valueOf(Long.MAX_VALUE);
 
-    /** For exact words: the bound whose limit the line gives, from this one's. */
-    public BandBound along(InequalityBound line) {
-        VectorExpression moved = batch -> {
-            WordColumn own = limit.evaluate(batch);
-            long[] limits = new long[batch.size()];
-            for (int row = 0; row < limits.length; row++) {
-                double word = own.words()[row];
-                limits[row] = (long)
-                        (isLower
-                                ? Math.floor(Math.nextDown(line.floor(word)))
-                                : Math.ceil(Math.nextUp(line.ceiling(word))));
-            }
-            return new WordColumn(limits, own.nulls(), null);
-        };
-        return new BandBound(value, moved, kind, isLower, false, nullPasses);
+    /** The bound {@code low <= line(high)}, of which the build row has one side and the probe row the other. */
+    public static BandBound along(InequalityBound line, BandSide low, BandSide high, boolean buildIsHigh) {
+        return buildIsHigh
+                ? new BandBound(high.atMost(x -> x), low.atLeast(line::floor), ValueKind.FLOATING, true, false, false)
+                : new BandBound(
+                        low.atLeast(x -> x), high.atMost(line::ceiling), ValueKind.FLOATING, false, false, false);
     }
 
     /** A word that never falls as the value moves towards passing. Different wide values may share one. */

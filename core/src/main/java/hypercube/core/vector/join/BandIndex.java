@@ -11,6 +11,7 @@ import java.util.Arrays;
  * Narrows a key's rows to those that may pass a bound. For a lower bound it keeps the best score up to each of the key's
  * rows, and for an upper bound the best from each on. Those are monotone in any order of the rows, so a binary search is
  * always right. It is tight when the values rise with that order, as both ends of ranges that do not overlap do.
+ * Where it is not, a {@link BandSieve} takes over.
  *
  * <p>A bound's expression may fail on a row that the join's condition would never reach. Such a batch is not narrowed,
  * and the condition raises the error if it is a real one.
@@ -49,11 +50,17 @@ final class BandIndex {
         return scores;
     }
 
-    void narrow(BandBound bound, RowBatch probe, int[] from, int[] to, Runnable checkCancelled) {
+    /** @param leastScores gets, for each probe row, the score below which no build row passes */
+    void narrow(BandBound bound, RowBatch probe, int[] from, int[] to, long[] leastScores, Runnable checkCancelled) {
         WordColumn limits = unlessFailing(bound.limit(), probe, checkCancelled);
+        if (limits == null) {
+            Arrays.fill(leastScores, Long.MIN_VALUE);
+            return;
+        }
         int[] narrowed = bound.isLower() ? from : to;
-        for (int row = 0; limits != null && row < probe.size(); row++) {
-            narrowed[row] = edge(from[row], to[row], bound.leastScore(limits, row), bound.isLower());
+        for (int row = 0; row < probe.size(); row++) {
+            leastScores[row] = bound.leastScore(limits, row);
+            narrowed[row] = edge(from[row], to[row], leastScores[row], bound.isLower());
         }
     }
 

@@ -8,6 +8,9 @@ import java.util.BitSet;
 
 /** Finds the partners of one batch of probe rows after another, testing a batch of pairs at a time. */
 final class Candidates {
+    /** A row that has found no partner among so many candidates has the rest of them sifted. */
+    private static final int TESTS_BEFORE_SIFTING = 8;
+
     private final JoinTable table;
     private final KeyColumns probeKey;
     private final PairCondition condition;
@@ -22,7 +25,17 @@ final class Candidates {
     private RowBatch probe = RowBatch.of(0);
     private long[] hasPartner;
     private int finishedRows;
+    private int wantedRows;
     private int pairCount;
+
+    /** The rows before this place have been sifted: in the batch if pairs are wanted, and otherwise among the searching. */
+    private int siftedRows;
+
+    /** The rows that still search for a first partner, or null before that search. Each has had so many tests. */
+    private int[] searching;
+
+    private int searchingCount;
+    private int testsOfEach;
 
     /** A pair whose test raises an error. The pairs before it are given first, since a LIMIT may want no more. */
     private RowBatch failingPair;
@@ -36,10 +49,6 @@ final class Candidates {
         this.checkCancelled = checkCancelled;
     }
 
-    JoinTable table() {
-        return table;
-    }
-
     void start(RowBatch batch) {
         checkCancelled.run();
         for (JoinIndex.Stretches own : stretches) {
@@ -47,11 +56,21 @@ final class Candidates {
         }
         probe = batch;
         finishedRows = 0;
+        wantedRows = batch.size();
+        siftedRows = 0;
+        searching = null;
         hasPartner = new long[batch.size()];
     }
 
     boolean isFinished() {
-        return finishedRows == probe.size();
+        return finishedRows == wantedRows;
+    }
+
+    /** Gives no pairs for the batch's rows after the one in hand, and returns how many they are. */
+    int dropLaterRows() {
+        int dropped = Math.max(0, wantedRows - finishedRows - 1);
+        wantedRows -= dropped;
+        return dropped;
     }
 
     /**
@@ -71,7 +90,10 @@ final class Candidates {
         if (table.hasUniqueKeys()) {
             pairEveryRow();
         }
-        while (room > 0 && finishedRows < probe.size()) {
+        while (room > 0 && finishedRows < wantedRows) {
+            if (siftedRows == finishedRows) {
+                sift(siftedRows++, Integer.MAX_VALUE);
+            }
             room -= Math.max(1, pair(finishedRows, room));
             finishedRows += hasCandidates(finishedRows) ? 0 : 1;
         }
@@ -90,12 +112,12 @@ final class Candidates {
         return pairs();
     }
 
-    /** Finishes the batch. Gives 1 for each row that has a partner, and 0 for the others. */
+    /** Searches on. At the batch's end, gives 1 for each row that has a partner and 0 for the others, and until then null. */
     long[] whichHavePartners() {
-        finishedRows = probe.size();
+        finishedRows = wantedRows;
         if (condition.test() != null) {
             searchForFirstPartners();
-            return hasPartner;
+            return searchingCount == 0 ? hasPartner : null;
         }
         for (int row = 0; row < probe.size(); row++) {
             hasPartner[row] = hasCandidates(row) ? 1 : 0;
@@ -111,20 +133,54 @@ final class Candidates {
 
     /** The rows that are still searching share each batch of pairs, so that a row stops soon after its first partner. */
     private void searchForFirstPartners() {
-        int[] searching = new int[probe.size()];
-        Arrays.setAll(searching, row -> row);
-        int count = keepSearching(searching, searching.length);
-        while (count > 0) {
-            int share = RowBatch.MOST_ROWS / count;
+        if (searching == null) {
+            searching = new int[probe.size()];
+            Arrays.setAll(searching, row -> row);
+            searchingCount = searching.length;
+            testsOfEach = 0;
+        } else if (testsOfEach >= TESTS_BEFORE_SIFTING && siftedRows < searchingCount) {
+            searchAmongSifted(searching[siftedRows++]);
+            if (siftedRows < searchingCount) {
+                return;
+            }
+        } else {
+            int share = RowBatch.MOST_ROWS / searchingCount;
             pairCount = 0;
-            for (int i = 0; i < count; i++) {
+            for (int i = 0; i < searchingCount; i++) {
                 pair(searching[i], share);
             }
-            checkCancelled.run();
-            keepPassingPairs();
-            markPartners();
-            count = keepSearching(searching, count);
+            markPassingPairs();
+            testsOfEach = Math.min(TESTS_BEFORE_SIFTING, testsOfEach + share);
         }
+        searchingCount = keepSearching(searching, searchingCount);
+    }
+
+    /** Sifts for a few candidates first, since one partner is enough. A row that is not worth sifting is left as it was. */
+    private void searchAmongSifted(int row) {
+        for (long most = 32; hasPartner[row] == 0 && sift(row, (int) Math.min(most, Integer.MAX_VALUE)); most *= 8) {
+            while (hasPartner[row] == 0 && hasCandidates(row)) {
+                pairCount = 0;
+                pair(row, RowBatch.MOST_ROWS);
+                markPassingPairs();
+            }
+            for (JoinIndex.Stretches own : stretches) {
+                own.undoPartialSift(row);
+            }
+        }
+    }
+
+    private boolean sift(int row, int most) {
+        boolean any = false;
+        for (JoinIndex.Stretches own : stretches) {
+            any |= own.sift(row, most, checkCancelled);
+        }
+        return any;
+    }
+
+    private void markPassingPairs() {
+        checkCancelled.run();
+        keepPassingPairs();
+        markPartners();
     }
 
     private int keepSearching(int[] rows, int count) {
@@ -150,7 +206,7 @@ final class Candidates {
         if (stretches.length > 1) {
             return pairByMerging(row, most);
         }
-        int[] rowsByKey = stretches[0].rows;
+        int[] rowsByKey = stretches[0].rowsOf(row);
         int[] from = stretches[0].from;
         int first = from[row];
         int count = Math.min(most, stretches[0].to[row] - first);
@@ -170,12 +226,12 @@ final class Candidates {
             int place = Integer.MAX_VALUE;
             for (JoinIndex.Stretches own : stretches) {
                 if (own.from[row] < own.to[row]) {
-                    place = Math.min(place, table.placeOf(own.rows[own.from[row]]));
+                    place = Math.min(place, table.placeOf(own.rowsOf(row)[own.from[row]]));
                 }
             }
             int candidate = table.orderedRows()[place];
             for (JoinIndex.Stretches own : stretches) {
-                own.from[row] += own.from[row] < own.to[row] && own.rows[own.from[row]] == candidate ? 1 : 0;
+                own.from[row] += own.from[row] < own.to[row] && own.rowsOf(row)[own.from[row]] == candidate ? 1 : 0;
             }
             probeRows[pairCount] = row;
             buildRows[pairCount++] = candidate;
@@ -185,17 +241,17 @@ final class Candidates {
 
     /** Where no row has more than one candidate. It takes no branch, since the rows without one come at random. */
     private void pairEveryRow() {
-        int[] rowsByKey = stretches[0].rows;
+        int[] rowsByKey = stretches[0].rowsOf(0);
         int[] from = stretches[0].from;
         int[] to = stretches[0].to;
         int count = 0;
-        for (int row = 0; rowsByKey.length > 0 && row < probe.size(); row++) {
+        for (int row = 0; rowsByKey.length > 0 && row < wantedRows; row++) {
             probeRows[count] = row;
             buildRows[count] = rowsByKey[Math.min(from[row], rowsByKey.length - 1)];
             count += to[row] - from[row];
         }
         pairCount = count;
-        finishedRows = probe.size();
+        finishedRows = wantedRows;
     }
 
     private void keepPassingPairs() {

@@ -57,7 +57,7 @@ public record HashJoin(
 
     /** Joins with a table that the caller holds, and that other tasks may be probing too. */
     public Operator probe(Operator probe, JoinTable table, PairCondition condition, OperatorContext context) {
-        return new ProbeOperator(kind, probe, new Candidates(table, condition, context.checkCancelled()));
+        return new ProbeOperator(kind, probe, table, condition, context);
     }
 
     /** The key that all partners agree in. */

@@ -18,13 +18,17 @@ final class JoinIndex {
     private int size;
     private int[] keyOfRow = {};
     private boolean hasNullKey;
-    private boolean hasUniqueKeys = true;
 
     /** The rows that may have a partner, with each key's together. */
     private int[] rowsByKey;
 
     private int[] keyStarts;
     private List<BandIndex> bands;
+
+    /** Null if there is no bound, or no key has so many rows that it would be used. */
+    private BandSieve sieve;
+
+    private int mostRowsOfAKey;
 
     JoinIndex(HashJoin join, AlternativeKey key) {
         this.probeKey = KeyColumns.of(join.probeKinds(), key.probe());
@@ -62,6 +66,9 @@ final class JoinIndex {
         bands = IntStream.range(0, bounds.size())
                 .mapToObj(at -> new BandIndex(bounds.get(at).isLower(), scores.get(at), rowsByKey, keyStarts))
                 .toList();
+        if (!bounds.isEmpty() && mostRowsOfAKey >= BandSieve.FEWEST_ROWS) {
+            sieve = new BandSieve(scores.toArray(long[][]::new), rowsByKey, keyStarts);
+        }
     }
 
     /** How many rows have a row's key, on average over the rows. Ask before {@link #finish}. */
@@ -83,7 +90,7 @@ final class JoinIndex {
     }
 
     boolean hasUniqueKeys() {
-        return hasUniqueKeys;
+        return mostRowsOfAKey <= 1;
     }
 
     /** A counting sort, which keeps the order within each key. */
@@ -94,7 +101,7 @@ final class JoinIndex {
         }
         keyStarts[0] = 0;
         for (int key = 0; key < keys.size(); key++) {
-            hasUniqueKeys &= keyStarts[key + 1] <= 1;
+            mostRowsOfAKey = Math.max(mostRowsOfAKey, keyStarts[key + 1]);
             keyStarts[key + 1] += keyStarts[key];
         }
         rowsByKey = new int[keyStarts[keys.size()]];
@@ -107,14 +114,24 @@ final class JoinIndex {
         keyOfRow = null;
     }
 
-    /** For each row of one thread's batch, the stretch of {@code rows} that it has yet to be paired with. */
+    /** For each row of one thread's batch, the stretch of {@link #rowsOf} that it has yet to be paired with. */
     final class Stretches {
-        final int[] rows = rowsByKey;
+        private static final int NO_ROW = -1;
+
         final int[] from = new int[RowBatch.MOST_ROWS];
         final int[] to = new int[RowBatch.MOST_ROWS];
         private final KeyMemo keyNumbers = new KeyMemo(probeKey, keys::find);
+        private final long[][] leastScores = new long[bands.size()][RowBatch.MOST_ROWS];
+        private final BandSieve.Search search = sieve == null ? null : sieve.new Search();
+
+        /** The one row whose stretch lies in the search's list, and the stretch that it had before. */
+        private int siftedRow = NO_ROW;
+
+        private int unsiftedFrom;
+        private int unsiftedTo;
 
         void find(RowBatch batch, List<BandBound> bounds, Runnable checkCancelled) {
+            siftedRow = NO_ROW;
             keyNumbers.number(batch, from);
             for (int row = 0; row < batch.size(); row++) {
                 int key = from[row];
@@ -122,7 +139,36 @@ final class JoinIndex {
                 to[row] = keyStarts[key + 1];
             }
             for (int bound = 0; bound < bounds.size(); bound++) {
-                bands.get(bound).narrow(bounds.get(bound), batch, from, to, checkCancelled);
+                bands.get(bound).narrow(bounds.get(bound), batch, from, to, leastScores[bound], checkCancelled);
+            }
+        }
+
+        int[] rowsOf(int row) {
+            return row == siftedRow ? search.rows() : rowsByKey;
+        }
+
+        /**
+         * If most of the row's stretch fails some bound, replaces it by at most so many of the rows that pass them all,
+         * and returns true. The row that was sifted before must be finished.
+         */
+        boolean sift(int row, int most, Runnable checkCancelled) {
+            if (search == null || !search.sift(from[row], to[row], leastScores, row, most, checkCancelled)) {
+                return false;
+            }
+            siftedRow = row;
+            unsiftedFrom = from[row];
+            unsiftedTo = to[row];
+            from[row] = 0;
+            to[row] = search.count();
+            return true;
+        }
+
+        /** Gives the row its whole stretch again, if sifting it stopped at the most that were wanted. */
+        void undoPartialSift(int row) {
+            if (row == siftedRow && search.isPartial()) {
+                siftedRow = NO_ROW;
+                from[row] = unsiftedFrom;
+                to[row] = unsiftedTo;
             }
         }
     }

@@ -117,7 +117,7 @@ final class ProbePreview implements Operator {
 
     /** Spark's errors may be checked exceptions, and it tells them apart by their classes. */
     @SuppressWarnings("unchecked")
-    private static <E extends Exception> E unchanged(Exception failure) throws E {
+    static <E extends Exception> E unchanged(Throwable failure) throws E {
         throw (E) failure;
     }
 }

@@ -39,9 +39,7 @@ final class SpilledJoin implements Operator {
                 join.orderColumn(),
                 join.alternatives());
         this.probeNumberColumn = join.probeKinds().size();
-        this.condition = condition.test() == null
-                ? condition
-                : new PairCondition(ignoringNumbers(condition.test()), condition.bounds());
+        this.condition = ignoringNumbers(condition);
         this.context = context;
         this.allBuildRows = new SpilledRows(numbered.buildKinds(), context);
         this.results = new SortedRuns(numbered.resultKinds(), resultOrder(), context);
@@ -150,7 +148,7 @@ final class SpilledJoin implements Operator {
     }
 
     private Operator probing(JoinKind kind, Operator probe, JoinTable table) {
-        return new ProbeOperator(kind, probe, new Candidates(table, condition, context.checkCancelled()));
+        return new ProbeOperator(kind, probe, table, condition, context);
     }
 
     private List<SortKey> resultOrder() {
@@ -160,6 +158,13 @@ final class SpilledJoin implements Operator {
             order.add(SortKey.ascending(numbered.resultKinds().size() - 1, ValueKind.EXACT));
         }
         return order;
+    }
+
+    private PairCondition ignoringNumbers(PairCondition own) {
+        return new PairCondition(
+                own.test() == null ? null : ignoringNumbers(own.test()),
+                own.bounds(),
+                own.copies() == null ? null : () -> ignoringNumbers(own.copies().get()));
     }
 
     private VectorExpression ignoringNumbers(VectorExpression test) {

@@ -108,6 +108,68 @@ class HashJoinTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"INNER", "FULL_OUTER"})
+    void oneWideRangeCostsEachRowFewPairs(JoinKind kind) {
+        var band = List.of(new Inequality(1, false, false, false), new Inequality(2, true, true, false));
+        var rows = new ArrayList<>(ranges(3000).rows());
+        rows.add(List.of(0L, -1L, 5000L, 0L));
+        var join = new HashJoin(kind, WORDS, new int[0], WORDS, new int[0], 1);
+        var joined = run(join, ranges(3000), new RandomRows(WORDS, rows), condition(WORDS, band), Long.MAX_VALUE);
+        assertEquals(6000, joined.size());
+        assertTrue(testedPairs < 3 * 3000, testedPairs + " pairs");
+    }
+
+    /** The rows are ordered by their payload, which says nothing of the bounded values. */
+    @ParameterizedTest
+    @EnumSource(names = "NULL_AWARE_ANTI", mode = EnumSource.Mode.EXCLUDE)
+    void boundsOnAnotherColumnThanTheOrdersAreUsedAndChangeNoOrder(JoinKind kind) {
+        var band = List.of(new Inequality(1, false, false, false), new Inequality(2, true, true, false));
+        var random = new Random(kind.ordinal());
+        var build = new RandomRows(
+                WORDS,
+                Stream.generate(() -> (long) random.nextInt(9000))
+                        .map(start -> List.<Object>of(start % 2, start, start + random.nextInt(4), random.nextLong()))
+                        .limit(4000)
+                        .toList());
+        var probe = new RandomRows(
+                WORDS,
+                Stream.generate(() -> List.<Object>of((long) random.nextInt(2), (long) random.nextInt(9000), 0L, 0L))
+                        .limit(200)
+                        .toList());
+        var join = new HashJoin(kind, WORDS, new int[] {0}, WORDS, new int[] {0}, 3);
+        var everyPair = run(join, probe, build, new PairCondition(pairTest(WORDS, band), List.of()), Long.MAX_VALUE);
+        testedPairs = 0;
+        assertIterableEquals(everyPair, run(join, probe, build, condition(WORDS, band), Long.MAX_VALUE));
+        assertTrue(testedPairs < 200 * 20, testedPairs + " pairs");
+    }
+
+    @Test
+    void aSemiJoinSiftsOnUntilItFindsThePartner() {
+        var band = List.of(new Inequality(1, true, false, false));
+        var random = new Random(1);
+        var build = new RandomRows(
+                WORDS,
+                LongStream.range(0, 9000)
+                        .mapToObj(value -> List.<Object>of(0L, value, 0L, random.nextLong()))
+                        .toList());
+        var probe = new RandomRows(
+                WORDS,
+                LongStream.range(0, 300)
+                        .mapToObj(row -> List.<Object>of(0L, 8000L, 7850 + row, 0L))
+                        .toList());
+        VectorExpression isTheOne = pairs -> {
+            long[] verdicts = new long[pairs.size()];
+            Arrays.setAll(
+                    verdicts,
+                    row -> areEqual(pairs, row, 2, 1) && pairs.values(2).words()[row] >= 8000 ? 1 : 0);
+            return new WordColumn(verdicts, null, null);
+        };
+        var join = new HashJoin(JoinKind.SEMI, WORDS, new int[0], WORDS, new int[0], 3);
+        var condition = new PairCondition(isTheOne, condition(WORDS, band).bounds());
+        assertEquals(probe.rows().subList(150, 300), run(join, probe, build, condition, Long.MAX_VALUE));
+    }
+
+    @ParameterizedTest
     @EnumSource(names = "NULL_AWARE_ANTI", mode = EnumSource.Mode.EXCLUDE)
     void alternativeKeysTestOnlyTheirOwnPairsAndChangeNoOrder(JoinKind kind) {
         var random = new Random(kind.ordinal());

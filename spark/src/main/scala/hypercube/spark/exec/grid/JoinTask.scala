@@ -10,7 +10,7 @@ import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
 import hypercube.core.tile.{ColumnarRows, WordHash}
 import hypercube.spark.logical.{GroupedOutput, TupleExpressions}
-import hypercube.spark.runtime.{DriverRequest, ExecutorRuntime, MessageSerializer, RemapCommand}
+import hypercube.spark.runtime.{DriverRequest, ExecutorRuntime, MessageSerializer, RemapCommand, SharedCores}
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.{BarrierTaskContext, Partition, TaskContext}
 import org.apache.spark.rdd.RDD
@@ -154,7 +154,7 @@ final class JoinTask private (
   }
 
   private def moveTo(next: Option[Int]): Unit = {
-    runtime.joiningThreads.addAndGet(next.size - group.size)
+    SharedCores.joiningThreads.addAndGet(next.size - group.size)
     group = next
   }
 

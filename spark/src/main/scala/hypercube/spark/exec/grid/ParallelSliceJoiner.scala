@@ -14,8 +14,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import hypercube.core.shuffle.{Slice, TileBuffer}
-import hypercube.spark.limits.TaskReaper
-import hypercube.spark.runtime.ExecutorRuntime
+import hypercube.spark.runtime.{ExecutorRuntime, SharedCores}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
@@ -45,7 +44,7 @@ private[grid] final class ParallelSliceJoiner(
   private var run: Option[Run] = None
 
   /** How many cores could join for this task beside its own. */
-  def idleCores: Int = if (sharesFrom.isOverdue()) math.max(0, cores - runtime.joiningThreads.get) else 0
+  def idleCores: Int = if (sharesFrom.isOverdue()) math.max(0, cores - SharedCores.joiningThreads.get) else 0
 
   /** The rows of a run of slices. The run before must have been ended. */
   def rows(buffer: TileBuffer, slices: Seq[Slice]): Iterator[InternalRow] = {
@@ -102,7 +101,7 @@ private[grid] final class ParallelSliceJoiner(
         val thread = new Thread(() => assist(joiner, ended), s"hypercube-join for task ${task.taskAttemptId()}")
         thread.setDaemon(true)
         thread.start()
-        runtime.joiningThreads.incrementAndGet()
+        SharedCores.joiningThreads.incrementAndGet()
         threads(thread) = ended
       }
     }
@@ -116,13 +115,12 @@ private[grid] final class ParallelSliceJoiner(
 
     /** An extra thread gives its core up, after the slice in hand, when a task comes that needs it. */
     private def assist(joiner: SliceJoiner, ended: CompletableFuture[Unit]): Unit = {
-      SparkSchedulerState.actFor(task)
-      def take() = if (runtime.joiningThreads.get > cores) None else Option(waiting.poll())
+      def take() = if (SharedCores.joiningThreads.get > cores) None else Option(waiting.poll())
       def join(): Unit = Using.resource(joiner)(joiner => send(joiner.rows(buffer, () => take())))
-      try TaskReaper.watching(task.isInterrupted() || failure.get != null)(join())
+      try ExecutorRuntime.actingFor(task, failure.get != null)(join())
       catch { case cause: Throwable => failure.compareAndSet(null, cause) }
       finally {
-        runtime.joiningThreads.decrementAndGet()
+        SharedCores.joiningThreads.decrementAndGet()
         unused.add(joiner)
         ended.complete(())
         messages.add(Ended(Thread.currentThread))

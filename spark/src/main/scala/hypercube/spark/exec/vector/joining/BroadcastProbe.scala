@@ -14,8 +14,11 @@ import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.columnar.{Batches, ValueKinds}
 import hypercube.spark.runtime.scope.{QueryScopes, ScratchLease}
 import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.JoinedRow
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.joins.hypercube.BroadcastContents
+import org.apache.spark.sql.types.LongType
 
 /**
  * Opens a join with rows that every executor has. The first task on an executor makes a table of them for all the
@@ -80,6 +83,18 @@ private object BroadcastProbe {
   def ofRows(join: VectorJoin, build: SparkPlan): BroadcastProbe = {
     val (rows, types) = (build.executeBroadcast[Any](), build.output.map(_.dataType))
     val batches = () => Batches.fromRows(BroadcastContents.rows(rows.value, types.size), types).asJava
+    new BroadcastProbe(join, batches, sharedTable(build))
+  }
+
+  /** The same, with each row's number in a last column. */
+  def ofNumberedRows(join: VectorJoin, build: SparkPlan): BroadcastProbe = {
+    val (rows, types) = (build.executeBroadcast[Array[InternalRow]](), build.output.map(_.dataType) :+ LongType)
+    val batches = () => {
+      val numbered = rows.value.iterator.zipWithIndex.map { case (row, at) =>
+        new JoinedRow(row, InternalRow(at.toLong))
+      }
+      Batches.fromRows(numbered, types).asJava
+    }
     new BroadcastProbe(join, batches, sharedTable(build))
   }
 

@@ -42,6 +42,9 @@ object JoinTranslator {
         withSharedTable(join, join.buildSide)(BroadcastProbe.ofBlocks(_, rows))
       }
     case join: BroadcastHashJoinExec => broadcast(join, join.buildSide)
+    // The assembler runs its jobs.
+    case KeptBroadcastJoin(join) =>
+      Right(JoinStep(Seq(join.streamed), savesWork = true, () => throw new IllegalStateException(plan.nodeName)))
     case join: BroadcastNestedLoopJoinExec => broadcast(join, join.buildSide)
   }
 
@@ -59,14 +62,18 @@ object JoinTranslator {
     .map(join => JoinStep(Seq(inputs(plan, side)._1), join.skipsPairs, () => prepare(join)))
 
   private def describe(join: BaseJoinExec, side: BuildSide): Either[String, VectorJoin] = {
-    val (probe, build) = inputs(join, side)
-    val (probeKeys, buildKeys) = probeFirst(side, join.leftKeys, join.rightKeys)
-    val alternatives = new ImpliedKeys(probe.output, build.output).in(join.condition)
-    val opaqueKey = probeKeys.map(_.dataType).find(ValueKinds.of(_) == ValueKind.OPAQUE)
+    val opaqueKey = join.leftKeys.map(_.dataType).find(ValueKinds.of(_) == ValueKind.OPAQUE)
     for {
       _ <- opaqueKey.map(dataType => s"only Spark can join on values of type ${dataType.sql}").toLeft(())
       kind <- kindOf(join, side).toRight(s"a ${join.joinType} join with $side has no vector operator")
-    } yield VectorJoin(
+    } yield described(join, side, kind)
+  }
+
+  private[joining] def described(join: BaseJoinExec, side: BuildSide, kind: JoinKind): VectorJoin = {
+    val (probe, build) = inputs(join, side)
+    val (probeKeys, buildKeys) = probeFirst(side, join.leftKeys, join.rightKeys)
+    val alternatives = new ImpliedKeys(probe.output, build.output).in(join.condition)
+    VectorJoin(
       kind,
       KeyedInput(probe.output, probeKeys, alternatives.map(_.map(_._1))),
       KeyedInput(build.output, buildKeys, alternatives.map(_.map(_._2))),

@@ -2,12 +2,12 @@ package hypercube.spark.exec.vector.joining
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.vector.join.{AlternativeKey, BandBound, HashJoin, JoinKind, PairCondition}
+import hypercube.core.vector.join.{AlternativeKey, HashJoin, JoinKind, PairCondition}
 import hypercube.core.vector.{Operator, OperatorContext}
 import hypercube.spark.exec.vector.grouping.OperatorChain
-import hypercube.spark.runtime.columnar.ValueKinds
+import hypercube.spark.logical.{FlattenedJoins, LaterTest}
 import hypercube.spark.runtime.expression.CompiledExpression
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.expressions.{And, Attribute, Expression, LambdaFunction, NonSQLExpression}
 
 /** A join as it is sent to the tasks, with the projections that compute its keys and put its columns in Spark's order. */
 private final case class VectorJoin(
@@ -18,6 +18,16 @@ private final case class VectorJoin(
     output: Seq[Attribute]) {
   private val band = new ImpliedBand(condition, probe.own, build.own)
   private val pairColumns = probe.columns ++ build.columns
+
+  private val test: Option[Expression] = condition.flatMap { whole =>
+    val (later, now) = FlattenedJoins.conjuncts(whole).partition(_.isInstanceOf[LaterTest])
+    if (later.isEmpty) Some(whole) else now.reduceOption(And)
+  }
+
+  /** Binding an expression to its columns copies all of it but its leaves, and the leaves of these have state. */
+  private val canBeCopied: Boolean = !condition.exists(_.exists { part =>
+    part.stateful || part.isInstanceOf[LambdaFunction] || part.isInstanceOf[NonSQLExpression]
+  })
 
   val hashJoin: HashJoin = new HashJoin(
     kind,
@@ -36,7 +46,7 @@ private final case class VectorJoin(
     OperatorChain.project(output, if (kind == JoinKind.EXISTENCE) probe.columns :+ output.last else pairColumns)
 
   /** Whether it tests fewer pairs than have equal keys. */
-  def skipsPairs: Boolean = band.bounds.nonEmpty || probe.alternatives.nonEmpty
+  def skipsPairs: Boolean = !band.isEmpty || probe.alternatives.nonEmpty
 
   def open(probeRows: Operator, buildRows: Operator, partition: Int, context: OperatorContext): Operator = {
     val joined = hashJoin.open(
@@ -50,12 +60,9 @@ private final case class VectorJoin(
   def pairCondition(partition: Int, context: OperatorContext): PairCondition = {
     def created(value: Expression, input: Seq[Attribute]) =
       CompiledExpression(value, input).create(partition, context.checkCancelled)
-    val bounds = band.bounds.map { case ImpliedBand.Bound(value, limit, isLower, isStrict, nullPasses, line) =>
-      val valueKind = ValueKinds.of(value.dataType)
-      val stated =
-        new BandBound(created(value, build.own), created(limit, probe.own), valueKind, isLower, isStrict, nullPasses)
-      line.fold(stated)(stated.along)
-    }
-    new PairCondition(condition.map(created(_, pairColumns)).orNull, bounds.asJava)
+    new PairCondition(
+      test.map(created(_, pairColumns)).orNull,
+      band.create(created).asJava,
+      if (canBeCopied) () => pairCondition(partition, context) else null)
   }
 }

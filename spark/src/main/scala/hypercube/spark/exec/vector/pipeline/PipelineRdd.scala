@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.vector.stream.{CountingOperator, ScanOperator}
 import hypercube.core.vector.{Operator, OperatorContext, RowBatch}
+import hypercube.spark.runtime.SharedCores
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.sql.hypercube.TaskResources
@@ -20,7 +21,7 @@ private final class PipelineRdd(inputs: Seq[RDD[RowBatch]], operators: PipelineR
   }
 
   override def compute(partition: Partition, task: TaskContext): Iterator[RowBatch] = {
-    val context = TaskResources.of(task, mostBytes)
+    val context = TaskResources.of(task, mostBytes).withCores(new SharedCores(task))
     val scans = inputs.lazyZip(partition.asInstanceOf[InputParts].parts).map { (input, part) =>
       new ScanOperator(() => input.iterator(part, task).asJava, context)
     }
