@@ -96,6 +96,59 @@ class VectorPipelinesTest {
         assertFalse(plan.contains("Exchange"), plan);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, size(collect_set(payee) OVER (PARTITION BY payer ORDER BY id RANGE 900 PRECEDING)) FROM pays",
+                "SELECT id, size(collect_set(amount) OVER (ORDER BY id ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING)) FROM pays",
+                "SELECT id, size(collect_set(id DIV 2) OVER (PARTITION BY id % 2 ORDER BY id ROWS 3 PRECEDING)) FROM range(60000)",
+                "SELECT id FROM (SELECT id, size(collect_set(payee) OVER (PARTITION BY payer)) AS n FROM pays) WHERE n > 3"
+            })
+    void countsASetWithoutListingIt(String query) {
+        String plan = assertSameRows(query);
+        assertFalse(plan.contains("collect_set giving"), plan);
+    }
+
+    @Test
+    void aListLeavesOnlyItselfToSpark() {
+        String frame = "OVER (PARTITION BY payer ORDER BY id ROWS 2 PRECEDING)";
+        String plan = finalPart(assertSameRows(
+                "SELECT id, sort_array(c), size(c), total FROM (SELECT id, collect_set(payee) %1$s AS c, sum(amount) %1$s AS total FROM pays)"
+                        .formatted(frame)));
+        assertTrue(plan.matches("(?s).*Window \\[collect_set.*VectorPipeline.*Window \\[sum.*"), plan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ROWS 30 PRECEDING",
+                "RANGE BETWEEN 9 PRECEDING AND 5 PRECEDING",
+                "ROWS BETWEEN UNBOUNDED PRECEDING AND 2 FOLLOWING"
+            })
+    void slidesAPercentile(String frame) {
+        String plan = assertSameRows("""
+                SELECT id, percentile(x, 0.5) OVER w, percentile(x / 7, 0.31) OVER w, percentile(x, 1) OVER w,
+                  percentile(CAST(x * 0.37 AS DECIMAL(12, 2)), 0.9) OVER w, percentile(if(x = 9, double('NaN'), x), 0.97) OVER w
+                FROM (SELECT id, nullif(hash(id) %% 50, 3) AS x FROM pays WHERE id < 2500)
+                WINDOW w AS (PARTITION BY id %% 3 ORDER BY id %s)""".formatted(frame));
+        assertFalse(plan.contains("percentile giving"), plan);
+    }
+
+    /** These sums are exact in doubles, in any order. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id ROWS 1100 PRECEDING",
+                "id DIV 4 RANGE BETWEEN 700 PRECEDING AND 30 FOLLOWING",
+                "id ROWS BETWEEN 3 FOLLOWING AND UNBOUNDED FOLLOWING"
+            })
+    void addsUpALongSlidingFrameOfDoubles(String frame) {
+        assertSameRows("""
+                SELECT id, sum(x) OVER w, avg(x) OVER w, round(stddev(x) OVER w, 4), var_pop(0.1d) OVER w
+                FROM (SELECT id, nullif(hash(id) %% 50, 3) / 4 AS x FROM range(7000))
+                WINDOW w AS (PARTITION BY id %% 2 ORDER BY %s)""".formatted(frame));
+    }
+
     @Test
     void keepsAnOrderThatAWindowsSortHadGiven() {
         spark.conf().set("spark.hypercube.vector", true);

@@ -29,6 +29,22 @@ public sealed interface Aggregate extends Serializable {
         }
     }
 
+    /** How many different values there are that are not null. Only a window can compute it. */
+    record DistinctCount(int column) implements Aggregate {
+        @Override
+        public List<ValueKind> resultKinds(List<ValueKind> inputKinds) {
+            return List.of(EXACT);
+        }
+    }
+
+    /** Of integers or doubles, as a double between the two values around its position. Only a window can compute it. */
+    record Percentile(int column, double fraction) implements Aggregate {
+        @Override
+        public List<ValueKind> resultKinds(List<ValueKind> inputKinds) {
+            return List.of(FLOATING);
+        }
+    }
+
     /** A sum of integers or of unscaled decimals. Without any value, it is 0 or null. */
     record ExactSum(int column, SumRange range, boolean zeroIfEmpty) implements Aggregate {
         @Override

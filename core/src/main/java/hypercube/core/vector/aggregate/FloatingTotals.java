@@ -95,6 +95,19 @@ public final class FloatingTotals {
         }
     }
 
+    /** Adds the values of another total. An empty one becomes its copy, so that equal values keep a variance of just 0. */
+    public void merge(int total, int other) {
+        int at = other * width;
+        if (states[total * width + COUNT] == 0) {
+            System.arraycopy(states, at, states, total * width, width);
+        } else if (isSum) {
+            states[total * width + COUNT] += states[at + COUNT];
+            states[total * width + SUM] += states[at + SUM];
+        } else {
+            mergeVariance(total, states[at + COUNT], states[at + MEAN], states[at + SQUARES]);
+        }
+    }
+
     void mergeVariance(int total, double count, double mean, double squares) {
         int at = total * width;
         double countBefore = states[at + COUNT];

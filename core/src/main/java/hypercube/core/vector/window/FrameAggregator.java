@@ -15,12 +15,16 @@ interface FrameAggregator {
             return count.column() == Aggregate.Count.ROWS
                     ? FrameAggregator::lengths
                     : new SlidingCount(rows, count.column());
+        } else if (aggregate instanceof Aggregate.DistinctCount distinct) {
+            return new SlidingDistinctCount(rows, distinct.column());
+        } else if (aggregate instanceof Aggregate.Percentile percentile) {
+            return new SlidingPercentile(rows, percentile.column(), percentile.fraction());
         } else if (aggregate instanceof Aggregate.ExactSum sum) {
             return new SlidingExactSum(sum, rows);
         } else if (aggregate instanceof Aggregate.FloatingSum sum) {
-            return new SlidingFloatingTotal(sum, new ColumnCursor(rows, sum.column()));
+            return new SlidingFloatingTotal(sum, rows, sum.column());
         } else if (aggregate instanceof Aggregate.Variance variance) {
-            return new SlidingFloatingTotal(variance, new ColumnCursor(rows, variance.column()));
+            return new SlidingFloatingTotal(variance, rows, variance.column());
         } else if (aggregate instanceof Aggregate.Extreme extreme) {
             return new SlidingExtreme(rows, extreme.column(), extreme.greatest(), null);
         } else if (aggregate instanceof Aggregate.ExtremeBy extreme) {

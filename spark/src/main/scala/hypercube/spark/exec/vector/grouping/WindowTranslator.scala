@@ -10,7 +10,7 @@ import hypercube.core.vector.window.{WindowFunction => VectorFunction, WindowOpe
 import hypercube.spark.fixes.WindowSizeCheckExec
 import hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Average}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Average, Percentile}
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.types._
 
@@ -23,9 +23,18 @@ private final class WindowTranslator(partitionKeys: Seq[Expression], order: Seq[
   private val calls = mutable.LinkedHashMap.empty[Call, Seq[Attribute]]
 
   def append(columns: Seq[Expression]): Either[String, GroupingStep] = {
-    val windows = columns.flatMap(_.collect { case window: WindowExpression => window })
-    keyObstacle.orElse(windows.flatMap(obstacle).headOption).toLeft {
-      val results = columns.toList.map(_.transformUp { case window: WindowExpression => value(window) })
+    def obstacles(part: Expression): Seq[String] = part match {
+      case SizeOfSet(window, _) => frames.obstacle(window).toSeq
+      case window: WindowExpression => obstacle(window).toSeq
+      case _ => part.children.flatMap(obstacles)
+    }
+    keyObstacle.orElse(columns.flatMap(obstacles).headOption).toLeft {
+      val results = columns.toList.map(_.transformDown {
+        case SizeOfSet(window, collected) =>
+          val count = OverFrame(new Aggregate.DistinctCount(arguments.numberOf(collected)), frames.of(window))
+          Cast(add(count, Seq(LongType)).head, IntegerType, None, EvalMode.ANSI)
+        case window: WindowExpression => value(window)
+      })
       step(OperatorChain.project(child.output ++ results, _))
     }
   }
@@ -58,12 +67,18 @@ private final class WindowTranslator(partitionKeys: Seq[Expression], order: Seq[
     case nth: NthValue => AggregateCalls.choiceObstacle(nth, nth.input).orElse(frames.obstacle(window))
     case AggregateExpression(average: Average, _, _, _, _) if mayOutgrowItsSum(average) =>
       Some("over a window, Spark lets the sum of an average outgrow 38 digits")
+    case AggregateExpression(share: Percentile, _, false, None, _) if slidesAsAWord(share, window) =>
+      frames.obstacle(window)
     case AggregateExpression(function, _, false, None, _) =>
       AggregateCalls.obstacle(function).orElse(frames.obstacle(window))
     case other => Some(s"${other.sql} has no vector window function")
   }
 
   private def value(window: WindowExpression): Expression = window.windowFunction match {
+    case AggregateExpression(share: Percentile, _, _, _, _) =>
+      val values = if (share.child.dataType.isInstanceOf[DecimalType]) Cast(share.child, DoubleType) else share.child
+      val percentile = new Aggregate.Percentile(arguments.numberOf(values), PercentilePhase.fractionOf(share).get)
+      add(OverFrame(percentile, frames.of(window)), Seq(DoubleType)).head
     case AggregateExpression(function, _, _, _, _) =>
       val overFrame =
         new AggregateCalls(arguments, (aggregate, types) => add(OverFrame(aggregate, frames.of(window)), types))
@@ -124,6 +139,14 @@ private object WindowTranslator {
   }
 
   private def integer(constant: Expression): Int = constant.eval().asInstanceOf[Int]
+
+  /** Doubles tell decimals of 15 digits apart. Spark computes a whole partition's percentile once, and in less memory. */
+  private def slidesAsAWord(share: Percentile, window: WindowExpression): Boolean =
+    PercentilePhase.fractionOf(share).isDefined && !share.reverse &&
+      !PartialFunction.cond(share.child.dataType) { case decimal: DecimalType => decimal.precision > 15 } &&
+      !PartialFunction.cond(window.windowSpec.frameSpecification) { case frame: SpecifiedWindowFrame =>
+        frame.isUnbounded
+      }
 
   private def mayOutgrowItsSum(average: Average): Boolean = (average.child.dataType, average.sumDataType) match {
     case (terms: DecimalType, sum: DecimalType) => sum.precision - terms.precision < 10

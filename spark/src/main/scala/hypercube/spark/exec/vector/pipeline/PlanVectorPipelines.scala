@@ -28,7 +28,8 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
   def this(appliesTo: SparkPlan => Boolean) = this(appliesTo, _ => ())
 
   override def apply(plan: SparkPlan): SparkPlan = {
-    val sorted = if (HypercubeSettings.areVectorsEnabled(conf)) SortWithinKeys(plan) else plan
+    val sorted =
+      if (HypercubeSettings.areVectorsEnabled(conf)) SortWithinKeys(new SpareSlidingWindows(appliesTo)(plan)) else plan
     mark(sorted, areBatchesWanted = false).under(None)
   }
 
