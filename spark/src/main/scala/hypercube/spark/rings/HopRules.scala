@@ -31,13 +31,22 @@ private[rings] final case class HopRules(
   /** The result's columns, for the hops that meet these conditions and the bounds on time and money. */
   def block(hops: Seq[Hop], accounts: Seq[Expression], conditions: Seq[Expression]): LogicalPlan = {
     val all = conditions ++ timing.toSeq.flatMap(_.conditions(hops)) ++ money.toSeq.flatMap(_.conditions(hops))
+    found(hops, accounts, all, CreateArray(_))
+  }
+
+  /** The same with no other conditions. `listed` makes an array of the accounts, or of the hops. */
+  def found(
+      hops: Seq[Hop],
+      accounts: Seq[Expression],
+      all: Seq[Expression],
+      listed: Seq[Expression] => Expression): LogicalPlan = {
     val joined = hops
       .map[LogicalPlan](hop => SubqueryAlias(hop.alias, transfers()))
       .reduce(Join(_, _, Inner, None, JoinHint.NONE))
     val columns = Seq(
       Alias(Literal(hops.size), "length")(),
-      Alias(CreateArray(accounts), "accounts")(),
-      Alias(CreateArray(hops.map(_.row)), "hops")(explicitMetadata = Some(roles))
+      Alias(listed(accounts), "accounts")(),
+      Alias(listed(hops.map(_.row)), "hops")(explicitMetadata = Some(roles))
     )
     Project(columns, Filter(all.reduce(And), joined))
   }
@@ -67,9 +76,16 @@ private[rings] object HopRules {
         if (ordered) hops.zip(hops.tail).map { case (hop, next) => GreaterThan(next(column), hop(column)) }
         else Nil
       val spans = if (ordered) Seq((hops.head, hops.last)) else for (a <- hops; b <- hops if a != b) yield (a, b)
-      order ++ (for (span <- window.toSeq; (first, last) <- spans)
-        yield LessThanOrEqual(last(column), end(first(column), span)))
+      order ++ spans.flatMap((isWithinWindow _).tupled)
     }
+
+    /** None if there is no window. */
+    def isWithinWindow(first: Hop, last: Hop): Option[Expression] =
+      window.map(span => LessThanOrEqual(last(column), end(first(column), span)))
+
+    /** Whether a window that holds two hops also holds any two between them. One of months may not, at a month's end. */
+    def hasEvenWindow: Boolean =
+      window.forall(span => hasFixedLength(span) || Seq(dataType, span.dataType).forall(_.isInstanceOf[NumericType]))
 
     /** Spark would add each 24 hours as a day of the session's zone, which is longer or shorter when clocks change. */
     private def end(start: Expression, span: Literal): Expression =
@@ -90,11 +106,15 @@ private[rings] object HopRules {
   /** Each hop passes on what the one before it brought, less at most the tolerated fraction. */
   final case class Money(column: String, dataType: DataType, tolerance: Literal) {
     def conditions(hops: Seq[Hop]): Seq[Expression] = hops.zip(hops.tail).map { case (hop, next) =>
-      val least = ExactBounds
-        .leastAmount(hop(column), dataType, tolerance)
-        .getOrElse(Multiply(hop(column), Subtract(Literal(1), tolerance)))
-      UnresolvedFunction("between", Seq(next(column), least, hop(column)), isDistinct = false)
+      UnresolvedFunction("between", Seq(next(column), least(hop), hop(column)), isDistinct = false)
     }
+
+    /** This also holds from a ring's last hop to its first. */
+    def keepsEnough(hop: Hop, next: Hop): Expression = GreaterThanOrEqual(next(column), least(hop))
+
+    private def least(hop: Hop): Expression = ExactBounds
+      .leastAmount(hop(column), dataType, tolerance)
+      .getOrElse(Multiply(hop(column), Subtract(Literal(1), tolerance)))
 
     def fell(hops: Seq[Hop]): Expression = LessThan(hops.last(column), hops.head(column))
   }

@@ -4,17 +4,25 @@ import hypercube.spark.rings.HopRules.Hop
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
-/** A search for rings: one block of inner joins for each length, and for each place of an account that is asked for. */
+/**
+ * A search for rings: one block of inner joins for each length. If accounts are asked for, a short ring has a block for each
+ * place of such an account, which keeps every bound tight. For a long one so many blocks would cost more than they save.
+ */
 private[rings] final class RingSearch(rules: HopRules, through: Option[AccountList]) {
   import rules.{dst, money, src, timing}
 
   def blocks(length: Int): Seq[LogicalPlan] = {
     val hops = rules.hops(length)
     val accounts = hops.map(_(src))
-    val conditions = rules.linked(hops :+ hops.head) ++ distinctAccounts(hops) ++ oneRotation(hops)
-    through
-      .fold(Seq(Seq.empty[Expression]))(firstPlaces(accounts, _))
-      .map(place => rules.block(hops, accounts, conditions ++ place))
+    val isRing = rules.linked(hops :+ hops.head) ++ distinctAccounts(hops)
+    through match {
+      case Some(wanted) if length > RingSearch.MostPlaces && timing.forall(_.hasEvenWindow) =>
+        Seq(new TurnedRingSearch(rules, wanted).block(hops, isRing))
+      case _ =>
+        through
+          .fold(Seq(Seq.empty[Expression]))(firstPlaces(accounts, _))
+          .map(place => rules.block(hops, accounts, isRing ++ oneRotation(hops) ++ place))
+    }
   }
 
   /** A ring belongs to the first of its places that has a listed account. So each block starts from a few rows. */
@@ -37,4 +45,8 @@ private[rings] final class RingSearch(rules: HopRules, through: Option[AccountLi
     if (timing.exists(_.ordered)) Nil
     else money.fold(startsAtLeast)(money => Seq(Or(money.fell(hops), startsAtLeast.reduce(And))))
   }
+}
+
+private object RingSearch {
+  private val MostPlaces: Int = 5
 }

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The function gives the rings that a walk of every path finds, each in exactly one rotation. */
 @Tag("slow")
@@ -109,6 +110,31 @@ class RingsTest {
         var among = spark.sql(sql + ") WHERE arrays_overlap(accounts, array('n2', 'n5'))");
         var through = spark.sql(sql + ", through => array('n2', NULL, 'n5'))");
         assertEquals(sorted(among.collectAsList()), sorted(through.collectAsList()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NULL",
+                "time => 'day'",
+                "time => 'day', window => INTERVAL 10 DAY",
+                "time => 'day', window => INTERVAL 5 DAY, ordered => false",
+                "amount => 'amount', tolerance => 0.1",
+                "time => 'day', amount => 'amount', tolerance => 0.2"
+            })
+    void findsLongRingsThroughSomeAccountsInOneBlock(String options) {
+        spark.sql("""
+                CREATE OR REPLACE TEMP VIEW turning AS SELECT * FROM paid UNION ALL
+                SELECT 100 + int(id), 'n' || (id + 3) % 6, 'n' || (id + 4) % 6, DATE '2026-01-01' + int(id), 100 - id FROM range(6)""");
+        var sql = "SELECT accounts, hops.id FROM rings(TABLE(turning), 'from', 'pay ee', 6, " + options;
+        var among = spark.sql(sql + ") WHERE arrays_overlap(accounts, array('n2', 'n5'))");
+        var through = spark.sql(sql + ", through => array('n2', 'n5'))");
+        var found = sorted(through.collectAsList());
+        assertFalse(found.isEmpty());
+        assertEquals(sorted(among.collectAsList()), found);
+        assertEquals(among.schema(), through.schema());
+        var counted = Outcome.of(spark, sql + ", through => 'n2')");
+        assertEquals(1, counted.report().blocks().size());
     }
 
     static Stream<Arguments> traces() {
