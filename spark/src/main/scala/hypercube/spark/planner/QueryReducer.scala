@@ -228,6 +228,7 @@ private[spark] final class QueryReducer(
         errors,
         cellBytes,
         conf.magnify.rowLimit(gridCost(cluster) * QueryReducer.SingleCellPaths).toDouble,
+        cluster.executors,
         // A lookup has no operator that would gain by having its rows in one task.
         if (OpenedPlan.onlyScans(opened)) planner.atoms.map(_.scan -> 0L).toMap
         else options.mostGatheredRows(opened, planner.keyedScans)

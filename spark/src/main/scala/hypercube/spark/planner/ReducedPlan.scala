@@ -75,7 +75,7 @@ private[planner] object ReducedPlan {
         case (input, _) => OpenedPlan.finished(SparkSession.active, input)
       }
       def asProbes = joins
-        .filter(_ => ledger.isEmpty)
+        .filter(_ => ledger.isEmpty && !placement.needsSeveralMachines(open))
         .flatMap(_.asProbes(open, inputs))
         .tapEach(_ => survivors.probeIn(open.block, inputs.map(new RowSpread().likelyRows(_).toLong)))
         .headOption

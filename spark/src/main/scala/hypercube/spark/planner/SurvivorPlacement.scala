@@ -4,7 +4,7 @@ import hypercube.core.reduce.ReductionResult
 import hypercube.spark.layout.reduction.ReductionPlanner
 import hypercube.spark.logical.{FlattenedJoins, TableRead}
 import hypercube.spark.logical.scans.{NumberedScan, OpenBlock, OpenedPlan, PossibleErrors}
-import org.apache.spark.sql.catalyst.expressions.{Expression, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.{BinaryComparison, Expression, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelation, LogicalPlan}
 
 /**
@@ -23,6 +23,7 @@ private[planner] final class SurvivorPlacement(
     errors: PossibleErrors,
     cellBytes: Long,
     cellPaths: Double,
+    executors: Int,
     mostGatheredRows: Map[Int, Long]) {
   import SurvivorPlacement._
 
@@ -69,7 +70,31 @@ private[planner] final class SurvivorPlacement(
     block.children.forall { input =>
       rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
     }
-  } && !mayFailEarly(block)
+  } && work(block) <= cellPaths && !mayFailEarly(block)
+
+  /**
+   * Whether a block's work lies in so many pairs that a grid must share them out. A probe would join all of a busy key's
+   * rows on one executor, and moving the rows costs next to nothing beside their pairs.
+   */
+  def needsSeveralMachines(block: OpenBlock): Boolean = executors > 1 && {
+    val rows = block.children.map(rowsOf)
+    rows.count(_ > SmallTableRows) > 1 && result.paths > PathsOfManyMoves * rows.sum &&
+    work(block) > CellsOfAMachine * cellPaths
+  }
+
+  /** The pairs that a block may test, each weighted by its cost. The forecast of paths has none of an input without a key. */
+  private def work(block: OpenBlock): Double = {
+    val (keys, tests) = block.joins.conditions.partition(ProbeOrder.isEquality)
+    val (inputs, rows) = (block.inputs, block.children.map(rowsOf))
+    def reading(at: Int, conditions: Seq[Expression]): Seq[Expression] =
+      conditions.filter(_.references.exists(inputs(at).outputSet.contains))
+    def isBanded(at: Int): Boolean = reading(at, tests).count(_.isInstanceOf[BinaryComparison]) > 1
+    val (crossed, others) = inputs.indices.partition { at =>
+      reading(at, keys).isEmpty && reading(at, tests).nonEmpty && !isBanded(at) && inputs(at).maxRows.forall(_ > 1)
+    }
+    val paths = if (crossed.isEmpty) result.paths else others.map(rows).maxOption.fold(1.0)(_.max(result.paths))
+    paths * crossed.map(rows).product * (if (tests.forall(TableRead.isQuick)) 1 else CostOfASlowTest)
+  }
 
   /**
    * A block evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
@@ -119,4 +144,13 @@ private[planner] object SurvivorPlacement {
   private val StringCopies = 4
 
   private val SmallTableRows = 10000
+
+  /** A regular expression, an edit distance or a user's function takes at least as long as so many comparisons. */
+  private val CostOfASlowTest: Double = 20
+
+  /** So many pairs take far longer than a grid takes to move and index a row. */
+  private val PathsOfManyMoves: Double = 1000
+
+  /** The cores of one machine do the work of so many single cells in well under a minute. */
+  private val CellsOfAMachine: Double = 100
 }
