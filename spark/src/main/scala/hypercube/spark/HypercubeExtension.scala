@@ -52,7 +52,7 @@ import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
 
 /**
  * Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. A query that has no block of inner joins
- * keeps exactly the plan that Spark gives it, unless it can be reduced over a layout.
+ * keeps exactly the plan that Spark gives it, unless it reads the tables of our store or can be reduced over a layout.
  */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
@@ -125,7 +125,8 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectOptimizerRule(_ => SkipOldTables)
   }
 
-  /** Every plan of a night is ours to speed up, and elsewhere one that reads our operators. */
+  /** Every plan of a night is ours to speed up, and elsewhere one that reads our operators or our tables. */
   private def isOurs(session: sql.SparkSession)(plan: SparkPlan): Boolean =
-    QueryReducer.isInBatch(session.asInstanceOf[SparkSession]) || PhysicalPlans.readsOurOperators(plan)
+    QueryReducer.isInBatch(session.asInstanceOf[SparkSession]) || PhysicalPlans.readsOurOperators(plan) ||
+      HypercubeSettings.isEnabled(plan.conf) && PhysicalPlans.readsOurTables(plan)
 }

@@ -1,9 +1,11 @@
 package hypercube.spark.exec
 
 import hypercube.spark.layout.reduction.SurvivorScanExec
+import hypercube.spark.logical.TableSnapshot
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 
@@ -24,6 +26,10 @@ private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
 
   /** Whether any of the plan's rows come from one of our operators, in this stage or an earlier one. */
   def readsOurOperators(plan: SparkPlan): Boolean = reads(plan) { case _: EngineExec | _: SurvivorScanExec => true }
+
+  /** Whether any come from a table that tells its rows, as those of our store do, also while a statement changes them. */
+  def readsOurTables(plan: SparkPlan): Boolean =
+    reads(plan) { case scan: BatchScanExec => Option(scan.table).flatMap(TableSnapshot.statedRows(_)).isDefined }
 
   /** The same for any kind of operator. */
   def reads(plan: SparkPlan)(isOfKind: PartialFunction[SparkPlan, Boolean]): Boolean = find(plan) {

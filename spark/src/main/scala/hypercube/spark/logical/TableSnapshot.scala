@@ -2,6 +2,7 @@ package hypercube.spark.logical
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.connector.catalog.Table
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
 import org.apache.spark.sql.hypercube.PlanInternals
 
@@ -33,9 +34,11 @@ object TableSnapshot {
   /** The rows of a table that tells them. One that a statement is changing does, although it is no snapshot. */
   def statedRows(plan: LogicalPlan): Option[Long] = plan match {
     case scan: DataSourceV2ScanRelation => statedRows(scan.relation)
-    case relation: DataSourceV2Relation => Option(PlanInternals.tableOf(relation).properties.get(Rows)).map(_.toLong)
+    case relation: DataSourceV2Relation => statedRows(relation.table)
     case _ => None
   }
+
+  def statedRows(table: Table): Option[Long] = Option(PlanInternals.unwrapped(table).properties.get(Rows)).map(_.toLong)
 
   def of(plan: LogicalPlan): Option[TableSnapshot] = plan match {
     case scan: DataSourceV2ScanRelation => of(scan.relation)

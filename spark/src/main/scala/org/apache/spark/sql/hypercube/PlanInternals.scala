@@ -67,9 +67,11 @@ object PlanInternals {
   def copyOf(session: SparkSession): SparkSession = session.cloneSession()
 
   /** The catalog's table, also where Spark has wrapped it for a DELETE, UPDATE or MERGE. */
-  def tableOf(relation: DataSourceV2Relation): Table = relation.table match {
+  def tableOf(relation: DataSourceV2Relation): Table = unwrapped(relation.table)
+
+  def unwrapped(table: Table): Table = table match {
     case changed: RowLevelOperationTable => changed.table
-    case table => table
+    case _ => table
   }
 
   /** The same query, analysed and with none of the later plans. */
