@@ -47,6 +47,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [What a night's queries share](night-sharing.md). **Superseded** by [Reduce, then join](reduce-then-join.md)
 - [A night that needs no client](night-without-a-client.md)
 - [Cliffs in the local join](no-cliffs.md)
+- [Cliffs in pairs and frames](pairs-and-frames.md)
 - [One active gateway](one-active-gateway.md)
 - [One estimate for the whole query](one-ledger.md)
 - [What one lost machine may cost](one-lost-machine.md)
