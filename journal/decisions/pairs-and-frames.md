@@ -17,7 +17,7 @@ So trust only the large ratios. Each query meets one change, which makes its row
 | A 30-day sum beside a `size(collect_set(...))` | Counted sets | Over 15 | 0.7 | 1.6 |
 | Distinct payees in 30 days | Counted sets | Over 15 | 0.6 | 1.1 |
 | A 30-day average and deviation of doubles | Blocks of a long frame | 1.3 | 0.8 | 0.5 |
-| A 2-day median | A sliding percentile | Over 15 | MEDIAN | 1.4 |
+| A 2-day median | A sliding percentile | Over 15 | 3.7 | 1.4 |
 | `through` for rings of 2 to 16, in 2,000 rows | One block for a long ring | Over 3 times a filter's time | 22.9, against 17.1 | |
 
 Outside a night, with the JVM's start-up in the figure, the 30-day sum now takes 6 s, and a `NOT IN` of two columns 8 to 11 s. DuckDB had not ended those `NOT IN`s after 45 s of CPU time.
