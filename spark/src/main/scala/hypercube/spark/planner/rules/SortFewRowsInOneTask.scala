@@ -1,6 +1,6 @@
 package hypercube.spark.planner.rules
 
-import hypercube.spark.fixes.WindowSizeCheckExec
+import hypercube.spark.exec.WindowSizeCheckExec
 import hypercube.spark.layout.reduction.SurvivorScanExec
 import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}

@@ -7,7 +7,7 @@ import hypercube.core.vector.VectorExpression
 import hypercube.core.vector.aggregate.Aggregate
 import hypercube.core.vector.window.WindowFunction.{Framed, Ntile, Ranking}
 import hypercube.core.vector.window.{WindowFunction => VectorFunction, WindowOperator}
-import hypercube.spark.fixes.WindowSizeCheckExec
+import hypercube.spark.exec.WindowSizeCheckExec
 import hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Average, Percentile}

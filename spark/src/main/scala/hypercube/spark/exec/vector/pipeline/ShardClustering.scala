@@ -2,7 +2,7 @@ package hypercube.spark.exec.vector.pipeline
 
 import hypercube.spark.exec.vector.grouping.Clustering
 import hypercube.spark.exec.vector.joining.PlacedJoinExec
-import hypercube.spark.fixes.WindowSizeCheckExec
+import hypercube.spark.exec.WindowSizeCheckExec
 import hypercube.spark.layout.ShardPartitioning
 import hypercube.spark.runtime.columnar.BatchSourceExec
 import org.apache.spark.sql.catalyst.expressions.Expression

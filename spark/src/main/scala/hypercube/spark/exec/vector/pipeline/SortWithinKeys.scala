@@ -1,6 +1,6 @@
 package hypercube.spark.exec.vector.pipeline
 
-import hypercube.spark.fixes.WindowSizeCheckExec
+import hypercube.spark.exec.WindowSizeCheckExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, SortOrder}

@@ -1,7 +1,7 @@
 package hypercube.spark.exec.vector.pipeline
 
 import hypercube.spark.exec.vector.grouping.SizeOfSet
-import hypercube.spark.fixes.WindowSizeCheckExec
+import hypercube.spark.exec.WindowSizeCheckExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.window.WindowExec
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SortExec, SparkPlan}
