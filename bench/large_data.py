@@ -73,7 +73,8 @@ class LargeData:
 
     def _copy(self, sources: dict[str, str]) -> None:
         """Puts the generated files where `conclude` would otherwise generate them again."""
-        tables = LargeTables(self.record.facts["workload"], self.rows, self.record.facts["seed"], self.record.folder.parent)
+        facts = self.record.facts
+        tables = LargeTables(facts["workload"], self.rows, facts["seed"], self.record.folder.parent)
         with tables.new_local() as folder:
             self.cluster.files.fetch([*sources.values(), f"{self.url}/today"], folder)
             for file in (folder / "today").glob("*.parquet"):

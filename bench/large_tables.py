@@ -68,7 +68,8 @@ class LargeTables:
         """The folder on this machine that holds a folder of Parquet files for each table, for DuckDB to read."""
         if not self.folder.exists():
             with self.new_local() as unfinished:
-                writes = [write_to((unfinished / name).resolve().as_uri(), f"SELECT * FROM {name}") for name in self.names]
+                url = unfinished.resolve().as_uri()
+                writes = [write_to(f"{url}/{name}", f"SELECT * FROM {name}") for name in self.names]
                 generator = engine.Engine(["--home", self.work / "generator"], self.work)
                 generator.shell([*self.statements(engine.cores()), *writes])
         return self.folder
