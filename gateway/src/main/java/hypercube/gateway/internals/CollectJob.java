@@ -29,6 +29,11 @@ public final class CollectJob {
 
     private CollectJob() {}
 
+    /** The same as {@link #run}, for replies whose size has no bound. */
+    public static <T> List<T> runUnbounded(Dataset<?> query, Task<T> task) {
+        return WideJobs.withUnboundedResults(query.sparkSession().sparkContext(), () -> run(query, task));
+    }
+
     /** The replies are in the result's order, and come from exactly one attempt of each task. */
     @SuppressWarnings("unchecked")
     public static <T> List<T> run(Dataset<?> query, Task<T> task) {

@@ -18,7 +18,7 @@ public record ResultPreview(List<InternalRow> first, long rows) {
 
     public static ResultPreview of(Dataset<?> query, int maxRows) {
         StructType schema = query.schema();
-        List<TaskPreview> replies = CollectJob.run(query, (rows, tasks) -> {
+        List<TaskPreview> replies = CollectJob.runUnbounded(query, (rows, tasks) -> {
             var first = PackedRows.take(rows, schema, maxRows, Integer.MAX_VALUE);
             long count = first.count();
             for (; rows.hasNext(); count++) {

@@ -8,6 +8,12 @@ private[spark] final class ShuffleReads {
 
   private val partitions = mutable.Map.empty[(Any, Int), Partition]
   private val shuffles = mutable.Map.empty[Int, Long]
+  private val grantedAhead = mutable.Map.empty[(Any, Int), Long]
+
+  /** Notes rows that have been granted for the partition's next attempt, before that has a task. */
+  def grantAhead(stage: Any, partition: Int, rows: Long): Unit = synchronized(grantedAhead(stage -> partition) = rows)
+
+  def takeGrant(stage: Any, partition: Int): Long = synchronized(grantedAhead.remove(stage -> partition).getOrElse(0L))
 
   def written(shuffle: Int, rows: Long): Unit = synchronized(shuffles(shuffle) = rows)
 

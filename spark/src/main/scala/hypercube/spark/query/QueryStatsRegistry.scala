@@ -1,6 +1,6 @@
 package hypercube.spark.query
 
-import java.util.{UUID, WeakHashMap}
+import java.util.{Properties, UUID, WeakHashMap}
 import java.util.concurrent.ConcurrentHashMap
 import java.util.function.Consumer
 
@@ -12,6 +12,7 @@ import hypercube.spark.ledger.{QueryListener, RowLedger, Work}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.scope.SessionLocal
+import hypercube.spark.runtime.wide.LaneFetches
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -37,6 +38,8 @@ private[spark] object QueryStatsRegistry {
 
   private val heard = new WeakHashMap[SparkContext, Unit]().asScala
 
+  LaneFetches.find = (properties, work) => watchOf(properties).map(new RepeatedFetches.OfLanes(_, work))
+
   def watch(
       session: SparkSession,
       onEstimate: Consumer[QueryEstimate],
@@ -51,8 +54,7 @@ private[spark] object QueryStatsRegistry {
         ledger,
         isAside)
     if (synchronized(heard.put(context, ()).isEmpty)) {
-      val fetches = new RepeatedFetches(context, own => Option(own.getProperty(Property)).flatMap(open.get))
-      new SparkSchedulerState(context).listenApart(fetches)
+      new SparkSchedulerState(context).listenApart(new RepeatedFetches(context, watchOf))
     }
     open(id) = watch
     context.setLocalProperty(Property, id)
@@ -82,6 +84,8 @@ private[spark] object QueryStatsRegistry {
       synchronized(recent.set(session, all(session).filter(_._2 ne hidden)))
     }
   }
+
+  private def watchOf(job: Properties): Option[QueryStats] = Option(job.getProperty(Property)).flatMap(open.get)
 
   private def unwatched = new QueryStats(_ => (), () => ())
 

@@ -1,11 +1,13 @@
 package hypercube.spark.query
 
 import java.util.Properties
+import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.mutable
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.ledger.{FetchReason, ShuffleReads, Work}
+import hypercube.spark.runtime.wide.LaneFetches
 import org.apache.spark.{
   ExceptionFailure,
   ExecutorLostFailure,
@@ -16,19 +18,21 @@ import org.apache.spark.{
   TaskEndReason
 }
 import org.apache.spark.scheduler._
+import org.apache.spark.scheduler.hypercube.DividedJob
 import org.apache.spark.sql.hypercube.{ShuffleFiles, SparkSchedulerState}
 
 /**
  * Charges a query for what Spark's tasks fetch from its shuffles again, after a failure or a loss, and stops the query when
  * that would pass 1.5 times its estimate. The first fetch of each shuffle has been charged by [[CountOtherRows]].
  *
- * Spark tells of a task when it has been launched, so the one that is refused may have begun to fetch.
+ * Spark tells of a task when it has been launched, so the one that is refused may have begun to fetch. What a lane has fetched
+ * is granted again before Spark gets its partition.
  *
  * @param watchOf finds the query that a stage with these properties runs for
  */
 private[query] final class RepeatedFetches(context: SparkContext, watchOf: Properties => Option[QueryStats])
     extends SparkListener {
-  import RepeatedFetches.{mistakeIn, Stage}
+  import RepeatedFetches.{mistakeIn, Exhausted, Stage}
 
   /** The tasks of a failed attempt go on, so a stage is kept until its job ends. */
   private val stages = mutable.Map.empty[Int, Stage]
@@ -52,27 +56,28 @@ private[query] final class RepeatedFetches(context: SparkContext, watchOf: Prope
     for (properties <- Option(submitted.properties); watch <- watchOf(properties)) {
       val info = submitted.stageInfo
       // A later job that needs a lost shuffle makes a new stage for it.
-      val work = ShuffleFiles.writtenBy(info).toLeft(info.stageId)
+      val divided = DividedJob.workOf(properties).filter(_ => ShuffleFiles.writtenBy(info).isEmpty)
+      val work = divided.getOrElse(ShuffleFiles.writtenBy(info).toLeft(info.stageId))
+      val partitions = divided.fold(info.numTasks)(_ => info.rddInfos.head.numPartitions)
       val rows = info.parentIds.flatMap(shuffles.get).map(watch.shuffleReads.rowsOf).sum
       // A later attempt at the stage has only the tasks that are missing.
       if (!stages.get(info.stageId).exists(_.watch eq watch)) {
-        stages(info.stageId) = Stage(watch, work, rows / info.numTasks.max(1))
+        stages(info.stageId) = Stage(watch, work, rows / partitions.max(1))
       }
     }
 
   override def onTaskStart(task: SparkListenerTaskStart): Unit = for {
     stage <- stages.get(task.stageId)
-    rows = stage.watch.shuffleReads.ofAnotherAttempt(stage.work, task.taskInfo.partitionId, stage.meanRows)
+    ahead = stage.watch.shuffleReads.takeGrant(stage.work, task.taskInfo.partitionId)
+    rows = stage.watch.shuffleReads.ofAnotherAttempt(stage.work, task.taskInfo.partitionId, stage.meanRows).max(ahead)
     if rows > 0
   } {
     val (work, partitions) = (Work.ShuffleReader(stage.work), Seq(task.taskInfo.partitionId))
-    if (stage.watch.ledger.grant(work, partitions, rows, FetchReason.Recovery))
+    if (rows == ahead || stage.watch.ledger.grant(work, partitions, rows - ahead, FetchReason.Recovery))
       stage.granted(task.taskInfo.taskId) = rows
     else if (stage.mistake.nonEmpty) stage.mistake.foreach(new SparkSchedulerState(context).failStage(task.stageId, _))
     else {
-      val reason =
-        s"[${ErrorCode.SLACK_EXHAUSTED}] Fetching the rows of one of Spark's shuffles once more would " +
-          "pass 1.5 times the query's estimate. Run it again."
+      val reason = s"[${ErrorCode.SLACK_EXHAUSTED}] $Exhausted"
       for ((job, own) <- stagesOfJob if own.contains(task.stageId)) context.cancelJob(job, reason)
     }
   }
@@ -90,6 +95,26 @@ private[query] final class RepeatedFetches(context: SparkContext, watchOf: Prope
 }
 
 private[query] object RepeatedFetches {
+  private val Exhausted: String =
+    "Fetching the rows of one of Spark's shuffles once more would pass 1.5 times the query's estimate. Run it again."
+
+  /** The lanes of one wide job. They make each partition's first attempt at its work. */
+  final class OfLanes(watch: QueryStats, work: Either[Int, Int]) extends LaneFetches {
+    private val counted: java.util.Set[Int] = ConcurrentHashMap.newKeySet[Int]()
+
+    override def ended(partition: Int, rows: Option[Long]): Unit = if (counted.add(partition)) {
+      watch.ledger.fetchedAgain(
+        watch.shuffleReads.add(work, partition, ShuffleReads.Attempt(rows.getOrElse(0L), rows.isDefined)))
+    }
+
+    override def grantAgain(partitions: Seq[Int]): Unit = {
+      val repeated = partitions.map(own => own -> watch.shuffleReads.ofAnotherAttempt(work, own, 0)).filter(_._2 > 0)
+      val (again, rows) = repeated.unzip
+      if (again.nonEmpty && !watch.ledger.grant(Work.ShuffleReader(work), again, rows.sum, FetchReason.Recovery))
+        throw new CodedException(ErrorCode.SLACK_EXHAUSTED, Exhausted)
+      for ((partition, own) <- repeated) watch.shuffleReads.grantAhead(work, partition, own)
+    }
+  }
 
   /** SQL's classes of errors in cardinalities, in data and in constraints, and that of `raise_error`. */
   private val MistakenStates: Set[String] = Set("21", "22", "23", "P0")

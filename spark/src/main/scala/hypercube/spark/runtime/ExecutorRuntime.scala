@@ -70,7 +70,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val peers = new ExecutorPeers(env, this)
   private[spark] val survivors = new SurvivorTransport(this)
   private[spark] val tileRelay = new TileRelay(this)
-  private val lanes: Lanes = new Lanes(cores, (job, result) => ask[Any](job, DriverRequest.LaneFailed(result)))
+  private val lanes: Lanes = new Lanes(cores, (job, failed) => ask[Any](job, failed))
 
   private val commandThread: ExecutorService = Executors.newSingleThreadExecutor(daemons("commands"))
   private val inbox: CallInbox = new CallInbox(

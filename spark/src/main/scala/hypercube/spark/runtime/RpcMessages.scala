@@ -37,7 +37,7 @@ sealed trait DriverRequest extends Serializable
 object DriverRequest {
 
   /** Asks that Spark compute this result of a wide job. */
-  final case class LaneFailed(result: Int) extends DriverRequest
+  final case class LaneFailed(result: Int, fetchedRows: Long) extends DriverRequest
 
   /**
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long

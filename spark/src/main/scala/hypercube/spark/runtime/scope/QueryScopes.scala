@@ -118,13 +118,14 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     if (holdings.nonEmpty) job.drained.onComplete(_ => holdings.foreach(_.close()))(parasitic)
     RowsOfRandomSplit.tellTasksOf(job)
     RowsOfRandomSplit.noteCheckpointsOf(job)
-    if (!(id.isDefined && WideJobs.isAllowed(job) && DriverRuntime.of(context).wideJobs.launch(job))) submit()
+    val mayBeWide = id.isDefined && WideJobs.isAllowed(job, scope.exists(_.root.isSingleUse))
+    if (!(mayBeWide && DriverRuntime.of(context).wideJobs.launch(job))) submit()
     id.flatMap(over.get).flatten.foreach(job.cancel)
   }
 
   override protected def cancelling(isMeant: Properties => Boolean, reason: String): Unit = {
     live.values.filter(scope => isMeant(scope.properties)).foreach(cancel(_, reason))
-    jobs.keys.filter(job => WideJobs.isAllowed(job) && isMeant(job.properties)).foreach(_.cancel(reason))
+    jobs.keys.filter(job => job.divided.exists(_.hasBegun) && isMeant(job.properties)).foreach(_.cancel(reason))
   }
 
   private final class Opened(isSingleUse: Boolean, parent: Option[QueryScope]) extends ScopeHandle {

@@ -25,8 +25,12 @@ final case class WideJobSpec(id: Int, work: Array[Byte], partitions: Int, proper
  */
 final case class LaneAssignment(result: Int, taskId: Long, index: Int, partition: Array[Byte])
 
-/** An executor's one answer to a wide job. It has those results, by their numbers, that its lanes have finished. */
-final case class LaneResults(byNumber: Map[Int, LaneTask.Outcome])
+/**
+ * An executor's one answer to a wide job. It has those results, by their numbers, that its lanes have finished.
+ *
+ * @param fetchedRows what each lane has read from Spark's shuffles, if anything, also if it gave no result
+ */
+final case class LaneResults(byNumber: Map[Int, LaneTask.Outcome], fetchedRows: Map[Int, Long])
 
 /** An executor's lanes of a job that it has yet to answer. */
 final case class LaneCount(running: Int, finished: Int) {

@@ -9,7 +9,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import hypercube.core.schedule.LaneScheduler
-import hypercube.spark.runtime.MessageSerializer
+import hypercube.spark.runtime.{DriverRequest, MessageSerializer}
 import org.apache.spark.Partition
 import org.apache.spark.api.plugin.ExecutorPlugin
 import org.apache.spark.internal.Logging
@@ -21,9 +21,9 @@ import org.apache.spark.sql.hypercube.{HeldTasks, LaneTask}
  *
  * Lanes have threads of their own, since they wait for the reduction's threads when a layout is lost.
  *
- * @param reportFailure tells the driver, by the numbers of the job and of the result, and may block
+ * @param reportFailure tells the driver, by the number of the job, and may block
  */
-private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) extends Logging {
+private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.LaneFailed) => Unit) extends Logging {
   private val threads: ExecutorService = Executors.newCachedThreadPool(Lanes.daemons("lane"))
 
   /** Its lock also guards `jobs`, and the state of each. */
@@ -37,6 +37,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
     val waiting: mutable.Queue[LaneAssignment] = mutable.Queue.from(own)
     val running: mutable.Set[LaneTask] = mutable.Set.empty
     val results: mutable.Map[Int, LaneTask.Outcome] = mutable.Map.empty
+    val fetchedRows: mutable.Map[Int, Long] = mutable.Map.empty
     val reply: Promise[Array[Byte]] = Promise()
     val mostResultBytes: Long = spec.meanResultBytes * own.size
     var resultBytes: Long = 0
@@ -115,10 +116,12 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
     case failure: Throwable =>
       if (scheduler.synchronized(job.giveUp())) {
         log.warn(s"Partition ${lane.index} has failed in its lane, and is left to Spark: $failure")
-        Try(reportFailure(job.spec.id, lane.result)): Unit
+        Try(reportFailure(job.spec.id, DriverRequest.LaneFailed(lane.result, task.fetchedRows))): Unit
       }
   } finally {
+    val fetched = task.fetchedRows
     scheduler.synchronized {
+      if (fetched > 0) job.fetchedRows(lane.result) = fetched
       job.running -= task
       scheduler.release(job)
     }
@@ -133,7 +136,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, Int) => Unit) 
 
   private def replyIfDone(job: Job): Unit =
     if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job))) {
-      try job.reply.success(MessageSerializer.write(LaneResults(job.results.toMap))): Unit
+      try job.reply.success(MessageSerializer.write(LaneResults(job.results.toMap, job.fetchedRows.toMap))): Unit
       catch { case failure: Throwable => job.reply.tryFailure(new IllegalStateException(failure)): Unit }
     }
 }

@@ -44,6 +44,9 @@ private final class WideJob(
 
   private val progress: LaneProgress.Tally = runtime.laneProgress.begin(spec, unsettled.get)
 
+  private val partitions: IndexedSeq[Int] = divided.partitions
+  private val fetches: Option[LaneFetches] = LaneFetches.find(job.properties, divided.work)
+
   def start(): Unit = {
     byExecutor.values.flatten.foreach(lane => open.add(lane.result))
     runtime.open(spec.id, this)
@@ -55,7 +58,9 @@ private final class WideJob(
 
   /** A failure is told at once, since the executor's other lanes may run for long, and the query may be mistaken. */
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.LaneFailed(result) => leaveToSpark(Seq(result))
+    case DriverRequest.LaneFailed(result, rows) =>
+      noteFetch(result, Some(rows))
+      leaveToSpark(Seq(result))
     case other => throw new IllegalArgumentException(s"$other is not about a wide job")
   }
 
@@ -74,7 +79,9 @@ private final class WideJob(
 
   private def receive(one: Launch, reply: Array[Byte]): Unit = if (awaited.remove(one)) {
     try {
-      for ((result, outcome) <- MessageSerializer.read[LaneResults](reply).byNumber if open.remove(result)) {
+      val results = MessageSerializer.read[LaneResults](reply)
+      for ((result, rows) <- results.fetchedRows) noteFetch(result, Some(rows))
+      for ((result, outcome) <- results.byNumber if open.remove(result)) {
         finished.incrementAndGet()
         progress.accept()
         divided.accept(result, outcome)
@@ -87,6 +94,7 @@ private final class WideJob(
   /** The executor may be alive behind a broken connection. */
   private def giveUp(one: Launch): Unit = if (awaited.remove(one)) {
     Try(stop(Seq(one)))
+    one.lanes.foreach(lane => noteFetch(lane.result, None))
     if (one.isFirst) lost.add(one.executor, one.lanes) else abandon(one.lanes)
   }
 
@@ -114,7 +122,15 @@ private final class WideJob(
     leaveToSpark(open.asScala.toSeq.sorted)
   }
 
-  private def leaveToSpark(results: Seq[Int]): Unit = divided.leaveToSpark(results.filter(open.remove))
+  private def leaveToSpark(results: Seq[Int]): Unit = {
+    val left = results.filter(open.remove)
+    try {
+      if (!job.outcome.isCompleted) fetches.foreach(_.grantAgain(left.map(partitions)))
+      divided.leaveToSpark(left)
+    } catch { case refusal: Exception => divided.fail(refusal) }
+  }
+
+  private def noteFetch(result: Int, rows: Option[Long]): Unit = fetches.foreach(_.ended(partitions(result), rows))
 
   private def stop(launches: Seq[Launch]): Unit =
     runtime.tell(launches.map(_.executor).toSet, ExecutorCommand.StopLanes(spec.id))

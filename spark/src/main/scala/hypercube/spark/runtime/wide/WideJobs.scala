@@ -5,10 +5,10 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.util.Try
 
 import hypercube.spark.runtime.DriverRuntime
-import org.apache.spark.SparkContext
+import org.apache.spark.{SparkContext, SparkException}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.hypercube.{DividedJob, SparkJob}
-import org.apache.spark.sql.hypercube.SchedulerProbes
+import org.apache.spark.scheduler.hypercube.{DividedJob, MapOutputs, SparkJob}
+import org.apache.spark.sql.hypercube.{ReadsALayout, SchedulerProbes}
 
 /**
  * Launches the jobs over a layout without Spark's scheduler, whose one thread cannot start tasks for thousands of cores.
@@ -24,18 +24,53 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
   /** Lanes take their ids from the counter of Spark's tasks, and are left out here. */
   def sparkTasks: Long = synchronized(SchedulerProbes.tasksLaunchedBy(runtime.context) - launched)
 
-  /** False if the job is not a wide one, and is still to be submitted to Spark. */
+  /** False if the job is not a wide one, and is still to be submitted to Spark. It may first wait for shuffles below it. */
   def launch(job: SparkJob): Boolean = job.divided.filter(_ => job.checkpoints.isEmpty).exists { divided =>
+    val isReady = job.isAMapStage || writeShufflesBelow(job, divided)
     // Spark meets any error again, such as one of serialisation, and reports it in its own words.
-    Try(prepare(job, divided)).toOption.flatten.map(_.start()).isDefined
+    !isReady || Try(prepare(job, divided)).toOption.flatten.map(_.start()).isDefined
+  }
+
+  /**
+   * Adaptive execution submits each shuffle by itself, but not the one inside an `ORDER BY` with a `LIMIT`, which Spark's
+   * scheduler would write with tasks. False if one has failed, and the job with it.
+   */
+  private def writeShufflesBelow(job: SparkJob, divided: DividedJob): Boolean = try {
+    for (shuffle <- LanePlacement.shufflesReadBy(divided.rdd) if MapOutputs.canBeGathered(shuffle)) {
+      if (Try(place(job, shuffle.rdd, shuffle.rdd.partitions.indices, isAMapStage = true)).toOption.exists(_.nonEmpty))
+        MapOutputs.write(shuffle)
+    }
+    true
+  } catch {
+    case interrupted: InterruptedException =>
+      divided.fail(new SparkException("The job's thread was interrupted", interrupted))
+      throw interrupted
+    case failure: Exception =>
+      divided.fail(failure)
+      false
+  }
+
+  /** The executor of each result that lanes are to compute. Empty if Spark is to have them all. */
+  private def place(
+      job: SparkJob,
+      rdd: RDD[_],
+      partitions: IndexedSeq[Int],
+      isAMapStage: Boolean): Seq[(String, Int)] = {
+    val mayChange = job.shuffles.exists(MapOutputs.mayChange)
+    val mayFetch = !mayChange && (isAMapStage || !job.properties.containsKey(WideJobs.UnboundedProperty))
+    val finishedShuffles = job.shuffles.filter(mayFetch && MapOutputs.areComplete(_)).map(_.shuffleId)
+    val placement = new LanePlacement(runtime.executorMemory.keySet, finishedShuffles.toSet)
+    val placed = partitions.indices.flatMap(result => placement.executorOf(rdd, partitions(result)).map(_ -> result))
+    // A grid's tasks know each other by their stage, so a map stage is not divided between lanes and tasks.
+    val isPossible = !isAMapStage || !mayChange && placed.size == partitions.size
+    if (isPossible && placed.size >= WideJobs.FewestPartitions) placed else Nil
   }
 
   private def prepare(job: SparkJob, divided: DividedJob): Option[WideJob] = {
     val rdd: RDD[_] = divided.rdd
     val partitions: IndexedSeq[Int] = divided.partitions
-    val placement = new LanePlacement(runtime.executorMemory.keySet)
-    val placed = partitions.indices.flatMap(result => placement.executorOf(rdd, partitions(result)).map(_ -> result))
-    Option.when(placed.size >= WideJobs.FewestPartitions) {
+    val placed = place(job, rdd, partitions, job.isAMapStage)
+    Option.when(placed.nonEmpty) {
       val work = LaneWork.write(LaneWork(rdd, divided.function))
       val shipped = placed.map { case (_, result) =>
         result -> LaneWork.write(rdd.partitions(partitions(result)))
@@ -44,9 +79,10 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
       val byExecutor = placed.groupMap(_._1) { case (_, result) =>
         LaneAssignment(result, firstId + result, partitions(result), shipped(result))
       }
-      val resultBytes = runtime.mostResultBytes.min(job.properties.getProperty(WideJobs.Property).toLong)
+      val allowedBytes = if (job.isAMapStage) Long.MaxValue else job.properties.getProperty(WideJobs.Property).toLong
+      val resultBytes = runtime.mostResultBytes.min(allowedBytes)
       val id = runtime.scheduler.newShuffleId()
-      val spec = WideJobSpec(id, work, rdd.getNumPartitions, job.properties, resultBytes / placed.size)
+      val spec = WideJobSpec(id, work, rdd.getNumPartitions, divided.properties, resultBytes / placed.size)
       new WideJob(runtime, job, divided, spec, byExecutor, finished)
     }
   }
@@ -59,6 +95,7 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
 
 object WideJobs {
   private val Property: String = "hypercube.mayRunInLanes"
+  private val UnboundedProperty: String = "hypercube.mayOutgrowLanes"
 
   /** A job with fewer costs Spark's scheduler next to nothing. */
   private val FewestPartitions: Int = 3
@@ -70,12 +107,24 @@ object WideJobs {
   def allowing[T](context: SparkContext)(submit: => T): T = allowingUpTo(context, Long.MaxValue)(submit)
 
   /** The same, where lanes may send the driver only so many bytes of results in all. */
-  def allowingUpTo[T](context: SparkContext, resultBytes: Long)(submit: => T): T = {
-    val outer = context.getLocalProperty(Property)
-    context.setLocalProperty(Property, resultBytes.toString)
-    try submit
-    finally context.setLocalProperty(Property, outer)
-  }
+  def allowingUpTo[T](context: SparkContext, resultBytes: Long)(submit: => T): T =
+    withProperty(context, Property, resultBytes.toString)(submit)
 
-  private[runtime] def isAllowed(job: SparkJob): Boolean = job.properties.containsKey(Property)
+  /**
+   * For a job whose results may well pass that limit. Its lanes read no shuffle, since a partition whose result is dropped
+   * would be fetched a second time without any fault.
+   */
+  def withUnboundedResults[T](context: SparkContext)(submit: => T): T =
+    withProperty(context, UnboundedProperty, "true")(submit)
+
+  /** @param isSingleUse whether its query's plans are discarded afterwards. Other queries' shuffles are left to Spark */
+  private[runtime] def isAllowed(job: SparkJob, isSingleUse: Boolean): Boolean =
+    (job.properties.containsKey(Property) || job.isAMapStage && isSingleUse) && ReadsALayout.anyOf(job.rdds)
+
+  private def withProperty[T](context: SparkContext, name: String, value: String)(submit: => T): T = {
+    val outer = context.getLocalProperty(name)
+    context.setLocalProperty(name, value)
+    try submit
+    finally context.setLocalProperty(name, outer)
+  }
 }

@@ -3,7 +3,7 @@ package org.apache.spark.sql.hypercube
 import java.util.Properties
 import java.util.concurrent.atomic.AtomicLong
 
-import org.apache.spark.{ExceptionFailure, SparkContext, SparkEnv, TaskContext, TaskContextImpl}
+import org.apache.spark.{ExceptionFailure, MapOutputTrackerWorker, SparkContext, SparkEnv, TaskContext, TaskContextImpl}
 import org.apache.spark.api.plugin.ExecutorPlugin
 import org.apache.spark.memory.{MemoryMode, TaskMemoryManager}
 import org.apache.spark.network.util.JavaUtils
@@ -25,6 +25,10 @@ final class LaneTask(id: Long, partition: Int, partitions: Int, properties: Prop
 
   /** Runs `work` on this thread, and frees what it has left behind. The plugins hear of it as of a task. */
   def run[T](plugins: Iterable[ExecutorPlugin])(work: TaskContext => T): T = {
+    (env.mapOutputTracker, Option(properties.getProperty(LaneTask.EpochProperty))) match {
+      case (tracker: MapOutputTrackerWorker, Some(epoch)) => tracker.updateEpoch(epoch.toLong)
+      case _ =>
+    }
     env.blockManager.registerTask(id)
     InputFileBlockHolder.initialize()
     TaskContext.setTaskContext(context)
@@ -45,6 +49,12 @@ final class LaneTask(id: Long, partition: Int, partitions: Int, properties: Prop
   def kill(reason: String): Unit = synchronized {
     context.markInterrupted(reason)
     if (properties.getProperty(SparkContext.SPARK_JOB_INTERRUPT_ON_CANCEL) == "true") thread.foreach(_.interrupt())
+  }
+
+  /** What it has read from Spark's shuffles, whether or not it has failed. */
+  def fetchedRows: Long = {
+    context.taskMetrics.mergeShuffleReadMetrics()
+    context.taskMetrics.shuffleReadMetrics.recordsRead
   }
 
   /** The value as Spark would send it to the driver, with what the task has added to accumulators. */
@@ -68,6 +78,7 @@ final class LaneTask(id: Long, partition: Int, partitions: Int, properties: Prop
     context.markTaskCompleted(None)
     // An iterator may end early for a task that is killed, so its result must not count.
     context.killTaskIfInterrupted()
+    context.fetchFailed.foreach(swallowed => throw swallowed)
     result
   }
 
@@ -87,6 +98,7 @@ final class LaneTask(id: Long, partition: Int, partitions: Int, properties: Prop
 }
 
 object LaneTask {
+  private[spark] val EpochProperty: String = "hypercube.mapOutputEpoch"
   private val NoStage: Int = -1
 
   /** Spark's tasks count upwards from 0, and it gives -1024 to a thread that is no task. */

@@ -28,6 +28,7 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
     extends RDD[T](owner, Nil) {
   @transient @volatile private var stored: Array[ReplicatedRdd.Stored] = _
   @transient private var took: FiniteDuration = _
+  @transient private var isFromALayout: Boolean = false
   private var replacements: Option[ReplicatedRdd.Replacements] = None
 
   def rows: Long = stored.map(_.rows).sum
@@ -51,6 +52,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
     val holders = context.env.blockManager.master.getLocations(stored.map[BlockId](_.block))
     holders.indices.filter(holders(_).isEmpty)
   }
+
+  private[hypercube] def wasStoredFromALayout: Boolean = isFromALayout
 
   def storingTime: FiniteDuration = took
 
@@ -98,6 +101,18 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
 /** An RDD that is computed from stored rows, although they are not among its dependencies. */
 trait ReadsStoredRows {
   def storedRows: Seq[ReplicatedRdd[_]]
+}
+
+/** An RDD whose rows come from a layout. */
+trait ReadsALayout
+
+object ReadsALayout {
+
+  /** Whether any of the RDDs does, or holds rows that were stored from one. */
+  def anyOf(rdds: Seq[RDD[_]]): Boolean = rdds.exists {
+    case stored: ReplicatedRdd[_] => stored.wasStoredFromALayout
+    case other => other.isInstanceOf[ReadsALayout]
+  }
 }
 
 object ReplicatedRdd extends Logging {
@@ -154,6 +169,7 @@ object ReplicatedRdd extends Logging {
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
+    replicated.isFromALayout = ReadsALayout.anyOf(Lineage.of(batches))
     val start = Deadline.now
     replicated.stored = storeAll(id, twice, batches, batches.partitions.indices)(rowsIn)
       .map(done => done.copy(ofSource = source.map(_.partitions(done.index))))

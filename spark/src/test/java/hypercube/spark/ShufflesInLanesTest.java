@@ -1,0 +1,170 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.wide.Lanes;
+import hypercube.spark.runtime.wide.WideJobs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lanes write and read the shuffles of a query over a layout, and Spark makes up for what they lose. */
+@Tag("slow")
+@Timeout(300)
+class ShufflesInLanesTest {
+    private static final int EXECUTORS = 3;
+
+    /** The first value is computed before the shuffle, and the second after it. No copy is laid out by the grouping. */
+    private static final String TOTALS = """
+            SELECT grp, %2$s FROM (
+              SELECT src %% 1000 AS grp, sum(%1$s) AS total
+              FROM (SELECT src, sum(id) AS own FROM hops WHERE day < 6 GROUP BY src) GROUP BY 1)""";
+
+    private static final String PLAIN = TOTALS.formatted("own", "total");
+
+    private static SparkSession cluster;
+
+    @TempDir
+    Path signals;
+
+    private final SparkSession spark = cluster.newSession();
+    private final ExecutorProcesses executors = new ExecutorProcesses(cluster);
+    private Answer expected;
+    private Outcome inTasks;
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        var settings = Map.<String, Object>of(
+                "spark.hypercube.shards", 12,
+                "spark.hypercube.eager", true,
+                "spark.hypercube.slices", 1,
+                "spark.hypercube.stayRows", 0,
+                "spark.sql.shuffle.partitions", 6,
+                "spark.sql.adaptive.coalescePartitions.enabled", false);
+        cluster = LocalSpark.cluster(EXECUTORS, 2, 1024, settings);
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void layOut() throws Exception {
+        executors.awaitGreeted(EXECUTORS);
+        Hops.defineIn(spark);
+        Hypercube.expect(spark.sql("SELECT * " + Hops.RING));
+        expected = Outcome.pairwise(spark, PLAIN);
+        inTasks = Outcome.of(spark, PLAIN).assertAnswer(expected);
+    }
+
+    @Test
+    void aShuffleTakesNoTaskOfSparksAndIsCountedAlike() {
+        long tasks = sparkTasks();
+        var outcome = inLanes(PLAIN).assertAnswer(expected);
+        assertEquals(tasks, sparkTasks());
+        assertTrue(otherRows(outcome) > 0);
+        assertEquals(otherRows(inTasks), otherRows(outcome));
+    }
+
+    @Test
+    void theShuffleInsideATopTakesNoneEither() {
+        String sql = "SELECT sum(total) FROM (%s ORDER BY total DESC, grp LIMIT 5)".formatted(PLAIN);
+        var top = Outcome.pairwise(spark, sql);
+        long tasks = sparkTasks();
+        inLanes(sql).assertAnswer(top);
+        assertTrue(sparkTasks() - tasks < EXECUTORS, sparkTasks() - tasks + " tasks");
+    }
+
+    @Test
+    void aShuffleWhoseRowsMayChangeIsLeftToSpark() {
+        long lanes = finishedLanes();
+        var outcome = inLanes(PLAIN.replace("src % 1000", "CAST(rand() * 9 AS INT)"));
+        assertEquals(9, outcome.answer().rows().size());
+        assertEquals(lanes, finishedLanes());
+    }
+
+    @Test
+    void aWriterIsLost() {
+        survivesACrashIn(TOTALS.formatted("tripwire(own)", "total"));
+    }
+
+    @Test
+    void aReaderIsLostWithItsMapOutputsAndTheRepeatedFetchIsCounted() {
+        var outcome = survivesACrashIn(TOTALS.formatted("own", "tripwire(total)"));
+        assertTrue(otherRows(outcome) > otherRows(inTasks), otherRows(outcome) + " rows");
+    }
+
+    @Test
+    void aWritersMistakeFailsInSparksWords() {
+        var failure = assertThrows(Exception.class, () -> inLanes(TOTALS.formatted("own DIV (own - own)", "total")));
+        assertTrue(failure.getMessage().contains("[DIVIDE_BY_ZERO]"), failure.getMessage());
+    }
+
+    @Test
+    void aCancelledShuffleFailsWhileItsWritersStillRun() {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        long tasks = sparkTasks();
+        try {
+            var query = CompletableFuture.supplyAsync(
+                    () -> {
+                        spark.sparkContext().setJobGroup("writers", "writers", true);
+                        return inLanes(TOTALS.formatted("tripwire(own)", "total"));
+                    },
+                    work -> new Thread(work).start());
+            Eventually.holds("a writer has begun", gate::wasReached);
+            assertFalse(query.isDone());
+
+            spark.sparkContext().cancelJobGroup("writers");
+            var failure = assertThrows(ExecutionException.class, query::get);
+            assertTrue(failure.getMessage().contains("cancelled"), failure.getMessage());
+        } finally {
+            gate.release();
+        }
+        Eventually.holds("the lanes have ended", () -> !runtime().awaitsExecutors());
+        assertEquals(tasks, sparkTasks(), "Killed writers were left to Spark");
+    }
+
+    private Outcome survivesACrashIn(String sql) {
+        var before = executors.ids();
+        var crash = new Tripwire(signals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var outcome = inLanes(sql);
+        assertTrue(crash.wasReached());
+        Eventually.holds("an executor has died", () -> !executors.ids().containsAll(before));
+        return outcome.assertAnswer(expected);
+    }
+
+    private static long otherRows(Outcome outcome) {
+        return (long) outcome.figure("other_rows");
+    }
+
+    private Outcome inLanes(String sql) {
+        return WideJobs.allowing(spark.sparkContext(), () -> Outcome.of(spark, sql));
+    }
+
+    private long sparkTasks() {
+        return Hypercube.tasksLaunched(spark.sparkContext());
+    }
+
+    private long finishedLanes() {
+        return runtime().wideJobs().finishedLanes();
+    }
+
+    private DriverRuntime runtime() {
+        return DriverRuntime.of(spark.sparkContext());
+    }
+}
