@@ -26,7 +26,7 @@ private[spark] final class ChunkReader(
     val source = scanTask.sourceOf(split)
     val sourceScan = scanTask.sourceScans(source)
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId, survivors) =>
+      case InputCaching.ForJoin(cacheId, survivors, _) =>
         cache.get[InputChunk](cacheId, split).map(_.iterator.map(again(source, _))).orElse {
           survivors.flatMap(layouts.local(_, split - sourceScan.firstSplit)).map(scanned(split, _))
         }
@@ -38,8 +38,9 @@ private[spark] final class ChunkReader(
     val source = scanTask.sourceOf(split)
     val sourceScan = scanTask.sourceScans(source)
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId, _) =>
-        cache.through(cacheId, split, scan.flatMap(select(source, _)).map(_.combined)).map(once(source, _))
+      case InputCaching.ForJoin(cacheId, _, keepsItsOrder) =>
+        val chunks = scan.flatMap(select(source, _))
+        cache.through(cacheId, split, if (keepsItsOrder) chunks.map(_.combined) else chunks).map(once(source, _))
       // These rows may come in another order next time, so they must not be combined.
       case InputCaching.BySpark => scan.flatMap(selected(source, _))
     }
@@ -48,7 +49,7 @@ private[spark] final class ChunkReader(
   def isKept(split: Int): Boolean = {
     val sourceScan = scanTask.sourceScans(scanTask.sourceOf(split))
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId, _) => cache.has(cacheId, split)
+      case InputCaching.ForJoin(cacheId, _, _) => cache.has(cacheId, split)
       case InputCaching.BySpark => false
     }
   }

@@ -28,7 +28,7 @@ import hypercube.spark.runtime.{
 }
 import hypercube.spark.runtime.codegen.{InputEvaluationException, SessionSettings}
 import hypercube.spark.runtime.scope.{LeasedRdd, QueryScope, ScratchLease}
-import hypercube.spark.runtime.wide.WideJobs
+import hypercube.spark.runtime.wide.{LanePlacement, WideJobs}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.ReplicatedRdd
@@ -159,7 +159,7 @@ private[grid] final class InputPassRunner(
 
   /** Frees the memory of what was scanned for this round alone. A lost map output is made from a new scan. */
   def release(): Unit = {
-    val cacheIds = opened.map(_.caching).collect { case InputCaching.ForJoin(cacheId, _) => cacheId }
+    val cacheIds = opened.map(_.caching).collect { case own: InputCaching.ForJoin => own.cacheId }
     if (cacheIds.nonEmpty) runtime.tellAll(ExecutorCommand.Evict(cacheIds))
   }
 
@@ -218,10 +218,13 @@ private[grid] final class InputPassRunner(
     if (Repeatability.isPlain(source.plan) && !runsUsersCode)
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
-      val stored =
+      val stored = WideJobs.allowing(runtime.context) {
         ReplicatedRdd.of(ChargedRdd.forStoring(ledger, scan), runtime.cluster.canLoseExecutors, scope.onDiscard)(_.size)
+      }
       for (query <- QueryStatsRegistry.current(session)) StageLineage.of(stored, scan, scope, query.listener)(_ => ())
       new OpenedSource(stored, InputCaching.BySpark)
+    } else if (!runsUsersCode && LanePlacement.staysInLayout(scan)) {
+      new OpenedSource(checked, InputCaching.ForJoin(scan.id, None, keepsItsOrder = false))
     } else {
       val kept = checked.persist(StorageLevel.MEMORY_AND_DISK)
       // Computing another block's output again would shuffle that block's rows again.

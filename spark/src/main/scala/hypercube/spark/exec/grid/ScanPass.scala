@@ -61,7 +61,7 @@ final case class StatisticsPass(requests: Seq[StatisticsRequest]) extends ScanPa
     val merged = mergeAll(results)
     for (sketches <- merged; (index, sketch) <- sketches) {
       scanTask.sourceScans(scanTask.query.atom(requests(index).atom).source) match {
-        case SourceScan(_, InputCaching.ForJoin(_, Some(_)), _, shards) => sketch.condense(shards)
+        case SourceScan(_, InputCaching.ForJoin(_, Some(_), _), _, shards) => sketch.condense(shards)
         case _ =>
       }
     }

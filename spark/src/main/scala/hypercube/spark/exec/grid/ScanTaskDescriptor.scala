@@ -15,10 +15,12 @@ object InputCaching {
    * Selected, in the executors' memory, for this round.
    *
    * @param survivors if the source is these, a split is a shard, and its owner can read it without a task
+   * @param keepsItsOrder whether another scan gives the rows in the same order. Otherwise equal rows are not combined
    */
-  final case class ForJoin(cacheId: Int, survivors: Option[SurvivorSet]) extends InputCaching
+  final case class ForJoin(cacheId: Int, survivors: Option[SurvivorSet], keepsItsOrder: Boolean = true)
+      extends InputCaching
 
-  /** As scanned, in Spark's own cache, because computing them again would be costly or give other rows. */
+  /** As scanned, in Spark's own cache, because computing them again would move rows, run a user's code or give other rows. */
   case object BySpark extends InputCaching
 }
 
