@@ -30,7 +30,7 @@ private[spark] final class FitShufflesToLayout(shards: () => Option[Int]) extend
 
   /** Every mapper pays for each partition, and so does the driver. A reduction may leave a thousandth of a large layout. */
   private def partitionsFor(plan: SparkPlan, shards: Int): Int = {
-    val most = PartitionsOfAShard * shards
+    val most = (PartitionsOfAShard * shards).min(MostPartitions)
     def rows = rowsRead(plan) * HypercubeSettings.magnify(conf).factor
     if (most <= FewPartitions) most
     else java.lang.Long.highestOneBit((rows / LeastPartitionRows).toLong).max(FewPartitions).min(most).toInt
@@ -77,6 +77,9 @@ private object FitShufflesToLayout {
 
   /** A join may give more rows than a table has, and adaptive execution can only merge partitions. */
   private val PartitionsOfAShard = 2
+
+  /** Each reader asks every executor for its blocks, with no relay between. */
+  private val MostPartitions = 1000
 
   private val FewPartitions = 256
   private val LeastPartitionRows = 500000
