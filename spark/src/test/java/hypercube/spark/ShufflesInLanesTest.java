@@ -99,12 +99,12 @@ class ShufflesInLanesTest {
     }
 
     @Test
-    void aWriterIsLost() {
+    void aWriterIsLost() throws Exception {
         survivesACrashIn(TOTALS.formatted("tripwire(own)", "total"));
     }
 
     @Test
-    void aReaderIsLostWithItsMapOutputsAndTheRepeatedFetchIsCounted() {
+    void aReaderIsLostWithItsMapOutputsAndTheRepeatedFetchIsCounted() throws Exception {
         var outcome = survivesACrashIn(TOTALS.formatted("own", "tripwire(total)"));
         assertTrue(otherRows(outcome) > otherRows(inTasks), otherRows(outcome) + " rows");
     }
@@ -116,7 +116,7 @@ class ShufflesInLanesTest {
     }
 
     @Test
-    void aCancelledShuffleFailsWhileItsWritersStillRun() {
+    void aCancelledShuffleFailsWhileItsWritersStillRun() throws Exception {
         var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
         long tasks = sparkTasks();
         try {
@@ -139,7 +139,7 @@ class ShufflesInLanesTest {
         assertEquals(tasks, sparkTasks(), "Killed writers were left to Spark");
     }
 
-    private Outcome survivesACrashIn(String sql) {
+    private Outcome survivesACrashIn(String sql) throws Exception {
         var before = executors.ids();
         var crash = new Tripwire(signals, Lanes.class, Tripwire.Effect.CRASH).defineIn(spark);
         var outcome = inLanes(sql);

@@ -59,8 +59,8 @@ final class DividedJob private (
   /** Names the work alike in lanes and in every stage of Spark's: by its shuffle, or else by a number that no stage has. */
   def work: Either[Int, Int] = shuffle.toLeft(-1 - event.jobId)
 
-  /** For its lanes, and its parts. An executor drops what it knows of map outputs when it sees a later epoch. */
-  val properties: Properties = {
+  /** For its lanes and its parts, from the launch on. An executor drops what it knows of map outputs when it sees a later epoch. */
+  lazy val properties: Properties = {
     val own = Option(event.properties).fold(new Properties)(_.clone().asInstanceOf[Properties])
     val epoch = context.env.mapOutputTracker.asInstanceOf[MapOutputTrackerMaster].getEpoch
     own.setProperty(LaneTask.EpochProperty, epoch.toString)

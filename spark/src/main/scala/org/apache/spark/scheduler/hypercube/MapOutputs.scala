@@ -2,13 +2,13 @@ package org.apache.spark.scheduler.hypercube
 
 import scala.concurrent.duration.Duration
 
-import org.apache.spark.{MapOutputStatistics, MapOutputTrackerMaster, Partition, ShuffleDependency, TaskContext}
+import org.apache.spark.{MapOutputStatistics, MapOutputTrackerMaster, Partition, ShuffleDependency, ShuffleStatus, TaskContext}
 import org.apache.spark.internal.config.SHUFFLE_USE_OLD_FETCH_PROTOCOL
 import org.apache.spark.rdd.DeterministicLevel
 import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.sql.execution.{CoalescedMapperPartitionSpec, PartialMapperPartitionSpec}
 import org.apache.spark.sql.hypercube.SparkSchedulerState
-import org.apache.spark.util.ThreadUtils
+import org.apache.spark.util.{ThreadUtils, Utils}
 
 /**
  * Gathers the outputs of a map stage that runs as a job with results, and hands them to Spark once it has all. From then on
@@ -34,11 +34,14 @@ private[hypercube] final class MapOutputs(shuffle: ShuffleDependency[_, _, _]) {
   /** Spark drops an executor's outputs when it loses the executor, which may have been before they were registered. */
   private def register(): Unit = {
     val (tracker, id) = (MapOutputs.trackerOf(shuffle), shuffle.shuffleId)
-    tracker.registerShuffle(id, statuses.length, shuffle.partitioner.numPartitions)
-    statuses.indices.foreach(index => tracker.registerMapOutput(id, index, statuses(index)))
-    val alive = new SparkSchedulerState(shuffle.rdd.context).executors
-    for ((status, index) <- statuses.zipWithIndex if !alive(status.location.executorId))
-      tracker.unregisterMapOutput(id, index, status.location)
+    val outputs = new ShuffleStatus(statuses.length)
+    statuses.indices.foreach(index => outputs.addMapOutput(index, statuses(index)))
+    // Another job may have begun the same shuffle meanwhile, and then its outputs count.
+    if (tracker.shuffleStatuses.putIfAbsent(id, outputs).isEmpty) {
+      val alive = new SparkSchedulerState(shuffle.rdd.context).executors
+      for ((status, index) <- statuses.zipWithIndex if !alive(status.location.executorId))
+        tracker.unregisterMapOutput(id, index, status.location)
+    }
   }
 
   /** Not the tracker's, which leave out lost outputs. Adaptive execution never reads a partition that seems empty. */
@@ -61,7 +64,7 @@ object MapOutputs {
 
   /** Whether nothing has been written yet, and an output needs no stage of Spark's to name it or to merge it. */
   def canBeGathered(shuffle: ShuffleDependency[_, _, _]): Boolean =
-    !trackerOf(shuffle).containsShuffle(shuffle.shuffleId) && !shuffle.shuffleMergeAllowed &&
+    !trackerOf(shuffle).containsShuffle(shuffle.shuffleId) && !Utils.isPushBasedShuffleEnabled(shuffle.rdd.context.conf, isDriver = true) &&
       !shuffle.rdd.context.conf.get(SHUFFLE_USE_OLD_FETCH_PROTOCOL)
 
   /** Whether an output that is made again may have other rows. Spark must then know every reader, to run them all again. */
