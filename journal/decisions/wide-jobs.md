@@ -134,7 +134,7 @@ Only 20 broadcasts went that way, and the executors' lookups of blocks fell from
 
 ## What is left
 
-- A job with a shuffle, a grid's join, and a reader of stored rows alone are still Spark's.
+- A grid's join is still Spark's. Shuffles and readers of stored rows [came later](shuffles-in-lanes.md).
 - Spark itself still sends each executor a message to remove a shuffle, a stored RDD or a stage's code. A copied side of over 1 MB is fetched in Spark's way.
 - The driver still writes each executor's part and reads its answer. Relays merge no results.
 - A lost partition that reads a shuffle, or a lane that gives way to a lost stage, becomes a task.
