@@ -144,7 +144,8 @@ object DividedJob {
       stage: MapStageSubmitted,
       waiter: JobWaiter[_],
       post: DAGSchedulerEvent => Unit): Option[DividedJob] = Option.when(MapOutputs.canBeGathered(stage.dependency)) {
-    val (rdd, outputs) = (stage.dependency.rdd, new MapOutputs(stage.dependency))
+    val rdd: RDD[_] = stage.dependency.rdd
+    val outputs = new MapOutputs(stage.dependency)
     val (writer, all) = (new MapOutputs.Writer(stage.dependency), Array.range(0, rdd.getNumPartitions))
     val job = JobSubmitted(stage.jobId, rdd, writer, all, stage.callSite, waiter, stage.artifactSet, stage.properties)
     def deliver(partition: Int, status: Any): Unit =

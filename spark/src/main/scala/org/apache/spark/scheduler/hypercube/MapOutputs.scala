@@ -2,7 +2,14 @@ package org.apache.spark.scheduler.hypercube
 
 import scala.concurrent.duration.Duration
 
-import org.apache.spark.{MapOutputStatistics, MapOutputTrackerMaster, Partition, ShuffleDependency, ShuffleStatus, TaskContext}
+import org.apache.spark.{
+  MapOutputStatistics,
+  MapOutputTrackerMaster,
+  Partition,
+  ShuffleDependency,
+  ShuffleStatus,
+  TaskContext
+}
 import org.apache.spark.internal.config.SHUFFLE_USE_OLD_FETCH_PROTOCOL
 import org.apache.spark.rdd.DeterministicLevel
 import org.apache.spark.scheduler.MapStatus
@@ -63,9 +70,11 @@ object MapOutputs {
   }
 
   /** Whether nothing has been written yet, and an output needs no stage of Spark's to name it or to merge it. */
-  def canBeGathered(shuffle: ShuffleDependency[_, _, _]): Boolean =
-    !trackerOf(shuffle).containsShuffle(shuffle.shuffleId) && !Utils.isPushBasedShuffleEnabled(shuffle.rdd.context.conf, isDriver = true) &&
-      !shuffle.rdd.context.conf.get(SHUFFLE_USE_OLD_FETCH_PROTOCOL)
+  def canBeGathered(shuffle: ShuffleDependency[_, _, _]): Boolean = {
+    val conf = shuffle.rdd.context.conf
+    !trackerOf(shuffle).containsShuffle(shuffle.shuffleId) && !conf.get(SHUFFLE_USE_OLD_FETCH_PROTOCOL) &&
+    !Utils.isPushBasedShuffleEnabled(conf, isDriver = true)
+  }
 
   /** Whether an output that is made again may have other rows. Spark must then know every reader, to run them all again. */
   def mayChange(shuffle: ShuffleDependency[_, _, _]): Boolean =
