@@ -57,7 +57,7 @@ An input that reads a shuffle, stored rows or a heavy key stays in Spark's cache
 | With shuffles and readers of stored rows in lanes | 15 | 2.06 | 1,929 |
 | Also with inputs stored in lanes, and computed ones in `SplitCache` | 5 | 2.00 | 1,775 |
 
-The last two rows also have the tree of commands, which changes messages and no tasks. Of the 5 tasks, nearly 4 are grids' own. **The gateway's CPU time has not been shown to fall.** Nothing was measured on 16 executors, or on other nights.
+The last two rows also have the tree of commands, which changes messages and no tasks. Of the 5 tasks, nearly 4 are grids' own. **The gateway's CPU time has not been shown to fall.** The layered night ends at 10 tasks, with no figure from before. Nothing was measured on 16 executors.
 
 ## What is left
 
