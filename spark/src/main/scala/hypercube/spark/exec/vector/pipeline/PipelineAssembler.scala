@@ -5,6 +5,7 @@ import java.util.IdentityHashMap
 import scala.collection.mutable
 
 import hypercube.core.vector.RowBatch
+import hypercube.spark.exec.{CountedLoopExec, FurtherFetches}
 import hypercube.spark.exec.vector.joining.KeptBroadcastJoin
 import hypercube.spark.exec.vector.pipeline.PipelineRdd.{Branch, Counted, Leaf, Tree}
 import hypercube.spark.runtime.HypercubeSettings
@@ -42,7 +43,8 @@ private final class PipelineAssembler(marked: SparkPlan) {
     case ColumnarToRowExec(scan) =>
       val types = scan.output.map(_.dataType)
       scan.executeColumnar().flatMap(Batches.fromVectors(_, types))
-    case KeptBroadcastJoin(join) =>
+    case loop @ KeptBroadcastJoin(join) =>
+      if (loop.isInstanceOf[CountedLoopExec]) FurtherFetches.charge(loop)
       val (streamed, mostBytes) = (batchesOf(join.streamed), HypercubeSettings.vectorMemory(marked.conf))
       join.batches(opener => new PipelineRdd(List(streamed), Branch(opener, List(Leaf(0))), mostBytes))
     case UnionExec(branches) => marked.session.sparkContext.union(branches.map(batchesOf))
