@@ -213,3 +213,9 @@ One chain query ran alone for the last 45 s, on under 5 cores. [The other questi
 
 The cold securities layout kept about 3 of 8 cores busy, while free memory fell by 22 GB in 30 s. In the same JVMs, 40 queries got their layout in about 32 s, with 4.5 cores busy. So we take half of its time for the first touch of the heap and for the compiler, but the two designs also differ.
 The appends passed with every machine idle. The monitors now count one device, and saw 83 GB sent where the night counted 71.
+
+## 32 machines with wide jobs and probes
+
+**Questions.** Do wide jobs and probes behave as their model says? It says that a securities query's tasks, and the gateway's CPU time for it, grow little with the executors, and that a row and query cost the executors what they do on few machines.
+Local executors share their cores and have no round trip, and their data must be magnified, which shows the routes but not the memory or the scratch space. Four times the eight machines above show a growth, if there is one.
+And does a night over 768 million transfers go on, with right answers, when its active gateway loses power? That has been tried only on tiny data.
