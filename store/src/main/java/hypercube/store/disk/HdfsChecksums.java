@@ -2,15 +2,18 @@ package hypercube.store.disk;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Striped;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -29,8 +32,10 @@ import org.apache.hadoop.security.AccessControlException;
 final class HdfsChecksums implements DiskChecksums {
     private static final int REMEMBERED_FILES = 500_000;
     private static final int LISTINGS_AT_ONCE = 16;
+    private static final int LOCKS = 1024;
 
     private final StoreDisk disk;
+    private final Striped<Lock> turns = Striped.lazyWeakLock(LOCKS);
     private final Cache<String, String> verifiedIdentities =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
@@ -66,10 +71,27 @@ final class HdfsChecksums implements DiskChecksums {
         }
     }
 
+    /** A night plans dozens of scans of a file at once. They take turns, so that only the first asks the DataNodes. */
     @Override
     public Verdict verify(String name, long bytes, FileChecksum expected) throws IOException {
+        Lock turn = turns.get(name);
+        try {
+            turn.lockInterruptibly();
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while " + name + " was being verified");
+        }
+        try {
+            return verifyInTurn(name, expected);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private Verdict verifyInTurn(String name, FileChecksum expected) throws IOException {
         String identity = identity(name);
         if (identity.equals(expected.original())
+                || identity.equals(verifiedIdentities.getIfPresent(name))
                 || total(name).confirms(expected)
                 || read(name).confirms(expected)) {
             verifiedIdentities.put(name, identity);
