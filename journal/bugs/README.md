@@ -195,6 +195,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](hdfs-believes-strangers.md)
 - [What stays open around HDFS](hdfs-bugs-left-open.md)
 - [A secure cluster's HDFS sent its passwords, and all rows, in the clear](hdfs-password-in-the-clear.md)
+- [An executor died with a third of its heap free](heap-with-no-gap.md)
 - [A heap that had room could be reported as full](heap-with-room-looks-full.md)
 - [`--help` gave exit code 4 only to loads and changes](help-narrows-exit-code-4.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](hidden-name-in-braces.md)

@@ -9,6 +9,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [What a reduced query promises before its first pass](ceilings.md)
 - [Changing tables](changing-tables.md)
 - [The cluster as a value, and magnified data](cluster-model.md)
+- [A cluster's fixed costs](a-clusters-fixed-costs.md)
 - [The cold start of a night](cold-start.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)

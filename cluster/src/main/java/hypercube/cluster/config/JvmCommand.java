@@ -16,6 +16,13 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
     /** Likewise its role; an executor inherits its worker's. */
     public static final String ROLE_VARIABLE = "HYPERCUBE_ROLE";
 
+    /**
+     * G1 never moves a large array, so an index might find no gap in a heap that has room. All that Spark manages must fit
+     * in the old generation, and what ended queries hold softly must not stay there. See journal/bugs/heap-with-no-gap.md.
+     */
+    static final List<String> EXECUTOR_COLLECTOR =
+            List.of("-XX:+UseParallelGC", "-XX:NewRatio=6", "-XX:SoftRefLRUPolicyMSPerMB=10");
+
     static boolean runsOnSpark(DaemonRole role) {
         return List.of(DaemonRole.NODE, DaemonRole.MASTER, DaemonRole.WORKER, DaemonRole.GATEWAY, DaemonRole.EXECUTOR)
                 .contains(role);
@@ -105,8 +112,6 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                     case EXECUTOR ->
                         List.of(
                                 "-Xms" + heap + "m",
-                                "-XX:+UseG1GC",
-                                "-XX:G1HeapRegionSize=4m",
                                 "-XX:+UseTransparentHugePages",
                                 "-XX:MetaspaceSize=256m",
                                 // The compilers share the join's cores. Its loops are hot at once; Spark's need not be.
@@ -131,6 +136,9 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                     case DATANODE -> small("-XX:TieredStopAtLevel=4");
                     default -> small("-XX:TieredStopAtLevel=1");
                 });
+        if (role == DaemonRole.EXECUTOR) {
+            options.addAll(EXECUTOR_COLLECTOR);
+        }
         return options;
     }
 

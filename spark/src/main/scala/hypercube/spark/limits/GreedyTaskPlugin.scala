@@ -55,7 +55,7 @@ private final class ExecutorGuard extends ExecutorPlugin {
   @volatile private var isEmbedded = false
 
   override def init(plugin: PluginContext, settings: java.util.Map[String, String]): Unit = {
-    oldGeneration.foreach(pool => pool.setCollectionUsageThreshold((pool.getUsage.getMax.max(0) * Full).toLong))
+    oldGeneration.foreach(pool => pool.setCollectionUsageThreshold(fullAt(pool.getUsage.getMax.max(0))))
     val patience = plugin.conf.getTimeAsMs("spark.task.reaper.killTimeout", "60s").millis
     isEmbedded = plugin.executorID == "driver"
     val isReplaceable = !isEmbedded && patience > Duration.Zero
@@ -104,9 +104,13 @@ private final class ExecutorGuard extends ExecutorPlugin {
 
 private object ExecutorGuard {
   private val Full = 0.8
+  private val FullPart = 0.95
   private val OfTheHeap = "(Java heap space|Requested array size|Required \\w*\\s*length).*".r
   private val ReapEveryMillis = 500L
   private val ExitDelayMillis = 100L
+
+  /** The old generation is the whole heap for some collectors, and only a part of it for others. */
+  private def fullAt(oldBytes: Long): Long = math.min(Runtime.getRuntime.maxMemory * Full, oldBytes * FullPart).toLong
 
   private val FailedCommandExitCode = 1
 
