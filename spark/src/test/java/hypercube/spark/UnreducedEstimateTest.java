@@ -63,7 +63,7 @@ class UnreducedEstimateTest {
         }
     }
 
-    /** A cluster has no probes either, and so does not reduce a block whose largest input stays. */
+    /** Without probes, a block whose largest input stays is not reduced. */
     private void openBatchWithoutProbes() {
         spark.conf().set("spark.hypercube.vector", false);
         Hypercube.expect(spark.sql(PAIRS));

@@ -20,6 +20,7 @@ final class JoinProgress(round: Int) {
   private var overheadBytes = 0L
   private var notes = Seq.empty[String]
   private var isCharged = false
+  private var lookedUpRows: Option[Long] = None
 
   def estimate: Option[JoinEstimate] = synchronized(planned.map(_.after(reduction._1, reduction._2, notes.asJava)))
 
@@ -77,6 +78,18 @@ final class JoinProgress(round: Int) {
 
   /** For a round whose estimate may be loose, so that it must not be held against a limit. */
   private[spark] def chargesByTasks(): Unit = synchronized { isCharged = true }
+
+  /** The block itself counts only so many rows. The rest of its estimate is for exchanges, which count their own. */
+  private[spark] def runsAsProbes(rows: Long): Unit = synchronized {
+    lookedUpRows = Some(rows)
+    chargesByTasks()
+  }
+
+  private[spark] def isOfProbes: Boolean = synchronized(lookedUpRows.isDefined)
+
+  /** The most rows that the block may come to count. */
+  private[spark] def mostCountedRows: Double =
+    synchronized(lookedUpRows.fold(1.5 * planned.fold(0L)(_.rows))(_.toDouble))
 
   private[spark] def addOverhead(bytes: Long): Unit = synchronized(overheadBytes += bytes)
 

@@ -36,6 +36,9 @@ private[spark] final class RowLedger(
   /** By SQL execution. A watch follows a query, or each statement of a script. */
   private val statements: TrieMap[Long, StatementLedger] = TrieMap.empty
 
+  /** Blocks of probes are known as soon as a plan is reduced, which may be before their statement has a ledger. */
+  private val earlyProbes: AtomicReference[Vector[JoinProgress]] = new AtomicReference(Vector.empty)
+
   /** By operator. */
   private val exchangeRows: mutable.Map[Int, Long] = mutable.Map.empty
   private val grantedPartitions: mutable.Map[Work, mutable.BitSet] = mutable.Map.empty
@@ -123,7 +126,10 @@ private[spark] final class RowLedger(
 
   def follow(block: JoinProgress): Unit = {
     followed.updateAndGet(_ :+ block)
-    statement.foreach(_.follow(block))
+    statement match {
+      case Some(own) => own.follow(block)
+      case None => if (block.isOfProbes) earlyProbes.updateAndGet(_ :+ block)
+    }
   }
 
   /**
@@ -156,7 +162,11 @@ private[spark] final class RowLedger(
   /** The one that this thread works for. */
   def statement: Option[StatementLedger] = executions.flatMap(statements.get).headOption
 
-  def statementOf(execution: Long): StatementLedger = statements.getOrElseUpdate(execution, new StatementLedger)
+  def statementOf(execution: Long): StatementLedger = statements.synchronized {
+    val own = statements.getOrElseUpdate(execution, new StatementLedger)
+    earlyProbes.getAndSet(Vector.empty).foreach(own.follow)
+    own
+  }
 
   def addRowsAfterJoins(bound: RowEstimate): Unit = rowsAfterJoins.updateAndGet(_ + bound)
 

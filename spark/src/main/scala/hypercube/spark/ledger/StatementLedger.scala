@@ -47,6 +47,8 @@ private[spark] final class StatementLedger {
 
   def follow(round: JoinProgress): Unit = synchronized(rounds :+= round)
 
+  def follows(round: JoinProgress): Boolean = synchronized(rounds.contains(round))
+
   /** One of Spark's joins is about to read so many rows of this exchange. */
   def spend(exchange: Int, rows: Long): Unit = {
     synchronized(exchangeRows(exchange) = rows)
@@ -57,9 +59,9 @@ private[spark] final class StatementLedger {
    * Each block holds itself to 1.5 times its own estimate, and so is charged that much. Only a cluster that has grown is a
    * reason to refuse. Otherwise the bound would be at fault, and the query could never be answered.
    */
-  def enforce(): Unit = for (most <- synchronized(bound).map(_.rows)) {
+  def enforce(): Unit = for (most <- rowsWithExchanges) {
     val bySpark = synchronized(exchangeRows.values.sum)
-    if (1.5 * estimatedRows + bySpark > 1.5 * most && hasGrown) {
+    if (synchronized(rounds).map(_.mostCountedRows).sum + bySpark > 1.5 * most && hasGrown) {
       throw new RetryBudgetExhaustedException(
         f"The query's next step could shuffle over 1.5 times its estimate of $most%,d rows, since the cluster has grown. Run it again.")
     }
@@ -69,6 +71,10 @@ private[spark] final class StatementLedger {
     val known = rounds.flatMap(blocks.get).sum
     bound.map(whole => RowEstimate((whole.rows - known).toDouble, (whole.forecast - known).toDouble))
   }
+
+  /** The estimate, if it covers any exchange. A block of probes has its own in its figure. */
+  private def rowsWithExchanges: Option[Long] =
+    synchronized(bound).map(_.rows).orElse(Option.when(synchronized(rounds).exists(_.isOfProbes))(estimatedRows))
 
   private def hasGrown: Boolean =
     SparkSession.getActiveSession.exists(session => reckoned.exists(MostCopies.of(session).exceed))

@@ -36,8 +36,8 @@ private[spark] object Work {
   final case class Shards(run: AnyRef, atom: Int, keys: KeySelection) extends Work
 
   /**
-   * The inputs of a block that has no grid: a single cell's survivors, or the copies of a broadcast block's small inputs.
-   * They are paid from the block's own budget.
+   * The inputs of a block that has no grid: a single cell's survivors, the copies of a broadcast block's small inputs,
+   * or the rows that a block of probes looks up. They are paid from the block's own budget.
    *
    * @param reader has a budget of its own, since a program may read a block's RDD many times
    */

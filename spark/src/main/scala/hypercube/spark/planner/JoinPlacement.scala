@@ -101,7 +101,7 @@ private[planner] final class JoinPlacement(
             val steps = order.next(progress).filterNot(_.isCountedIn(block))
             def first(way: (Probed, LogicalPlan, ProbeOrder.Step) => Option[Probed]) =
               steps.flatMap(step => way(rows, inputs(step.guest), step).map(_ -> step)).headOption
-            LazyList(together _, withCopy _, exchanged(progress) _, withDearCopy(block) _)
+            LazyList(together _, withCopy _, exchanged(block, progress) _, withDearCopy(block) _)
               .flatMap(first)
               .headOption match {
               case Some((joined, step)) => probing(joined.keeping(needed(block, step.after)), step.after)
@@ -158,11 +158,14 @@ private[planner] final class JoinPlacement(
    * joined only by a key of the layout, since any other may have too few values to spread them.
    */
   private def exchanged(
+      block: OpenBlock,
       progress: ProbeOrder.Progress)(rows: Probed, guest: LogicalPlan, step: ProbeOrder.Step): Option[Probed] = {
     val keys = step.keys.map(_._1.canonicalized)
     val stays = spread.joinKeys(rows.plan, guest, step.conditions).nonEmpty || rows.movedBy.contains(keys)
     val isSpread = !step.multiplies || stays || spread.joinKeys(guest, rows.plan, step.conditions).nonEmpty
-    val mayMove = rows.movedBy.isEmpty && !progress.hasMultiplied
+    // Nobody has counted the partners of a host whose guests are all small enough to copy.
+    val mayHaveMultiplied = progress.hasMultiplied || block.staying.isDefined && progress.joined.size > 1
+    val mayMove = rows.movedBy.isEmpty && !mayHaveMultiplied
     Option.when(keys.nonEmpty && (stays || mayMove) && isSpread && isBalanced(rows.plan, guest)) {
       rows
         .joined(guest, step, JoinMethod(smallerOf(rows.plan, guest), isCopied = false))

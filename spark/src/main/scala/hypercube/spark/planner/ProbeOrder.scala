@@ -3,7 +3,7 @@ package hypercube.spark.planner
 import hypercube.core.vector.ValueKind
 import hypercube.spark.logical.FlattenedJoins
 import hypercube.spark.logical.scans.{OpenBlock, OpenedPlan, TableProbe}
-import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
+import hypercube.spark.runtime.HypercubeSettings
 import hypercube.spark.runtime.columnar.ValueKinds
 import hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
@@ -76,13 +76,8 @@ private[spark] final class ProbeOrder(block: OpenBlock, mostPartners: TableProbe
 
 private[spark] object ProbeOrder {
 
-  /**
-   * Whether the session's blocks may run as probes. That spares a grid's survey, its copies and its indexes. It is off on
-   * a cluster, where a task that runs away from its shard fetches the rows, so that a block's estimate could not be exact.
-   * Turn it on there once those fetches are part of the block's ledger (journal/decisions/vector-joins.md).
-   */
-  def isAllowedIn(session: SparkSession): Boolean =
-    ClusterModel.planned(session).sharesDriversProcess && HypercubeSettings.mayProbe(session.sessionState.conf)
+  /** Whether the session's blocks may run as probes. That spares a grid's survey, its copies and its indexes. */
+  def isAllowedIn(session: SparkSession): Boolean = HypercubeSettings.mayProbe(session.sessionState.conf)
 
   /** Tables that repeat a row so often in all, as those with a history may, are still only looked up. */
   private val FewPartners = 16

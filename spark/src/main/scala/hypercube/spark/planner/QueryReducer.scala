@@ -254,7 +254,7 @@ private[spark] final class QueryReducer(
       progress.left(
         new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result, covers.filter(_ => covering.isDefined)))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
-      survivors.probed.foreach(listener.follow)
+      survivors.probed.foreach(_.reportTo(listener))
       Right(reduced)
     } else {
       reduction.release()

@@ -1,9 +1,11 @@
 package hypercube.spark.planner
 
 import hypercube.spark.exec.cell.{CellAccount, GridBlock, ReducedJoin, SingleCellBlock}
-import hypercube.spark.layout.reduction.Survivors
-import hypercube.spark.logical.{DeferredColumns, FlattenedJoins, JoinBlock, MultiJoin}
+import hypercube.spark.layout.reduction.{SurvivorScan, Survivors}
+import hypercube.spark.ledger.JoinProgress
+import hypercube.spark.logical.{DeferredColumns, FlattenedJoins, JoinBlock, Materialized, MultiJoin, Repeatability, TableSnapshot}
 import hypercube.spark.logical.scans.{NumberedScan, OpenBlock, OpenedPlan, WantedGroups}
+import hypercube.spark.planner.bounds.ShuffleBound
 import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.classic.SparkSession
@@ -12,10 +14,19 @@ import org.apache.spark.sql.classic.SparkSession
  * A query's plan over its survivors.
  *
  * @param hasJoinedHops whether some block's lookups are done before it
+ * @param estimatedProbes the parts of the plan that are blocks of probes, if the block's estimate has all that they move
  */
-private[spark] final case class ReducedPlan(plan: LogicalPlan, survivors: Survivors, hasJoinedHops: Boolean)
+private[spark] final case class ReducedPlan(
+    plan: LogicalPlan,
+    survivors: Survivors,
+    hasJoinedHops: Boolean,
+    estimatedProbes: Seq[(LogicalPlan, JoinProgress)])
 
 private[planner] object ReducedPlan {
+
+  /** A figure that is more than so many times the likely rows must be told as a bound. */
+  private val LoosestEstimate = 16
+
   def of(
       opened: LogicalPlan,
       survivors: Survivors,
@@ -23,13 +34,14 @@ private[planner] object ReducedPlan {
       joins: Option[JoinPlacement]): ReducedPlan = {
     val rewriter = new Rewriter(survivors, placement, joins)
     val plan = rewriter.closed(FlattenedJoins.withRandomKeysComputedBelow(opened), None)
-    ReducedPlan(plan, survivors, rewriter.hasJoinedHops)
+    ReducedPlan(plan, survivors, rewriter.hasJoinedHops, rewriter.estimatedProbes)
   }
 
   private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement, joins: Option[JoinPlacement]) {
     private val execution = new CellAccount.Execution
     private val mayBeLost = survivors.runtime.cluster.canLoseExecutors
     var hasJoinedHops: Boolean = false
+    var estimatedProbes: Seq[(LogicalPlan, JoinProgress)] = Nil
 
     /** @param ledger that of the single cell which the plan is an input of */
     def closed(plan: LogicalPlan, ledger: Option[Int]): LogicalPlan = plan match {
@@ -77,7 +89,7 @@ private[planner] object ReducedPlan {
       def asProbes = joins
         .filter(_ => ledger.isEmpty && !placement.needsSeveralMachines(open))
         .flatMap(_.asProbes(open, inputs))
-        .tapEach(_ => survivors.probeIn(open.block, inputs.map(new RowSpread().likelyRows(_).toLong)))
+        .tapEach(openAccount(open.block, inputs, _))
         .headOption
       lazy val folded = joins.flatMap(_.withHopsJoined(open, inputs)).filter(ledger.isEmpty || !_.mayFailEarly)
       def multiway = folded.fold(reduced(open, open.block, children, children.indices.map(Seq(_)), ledger)) { own =>
@@ -85,6 +97,26 @@ private[planner] object ReducedPlan {
         reduced(open, own.block.block, own.block.children, own.atoms, ledger)
       }
       asProbes.getOrElse(open.cube.copy(block = multiway)(open.cube.written))
+    }
+
+    /** In one process no shard is ever fetched, so the block has only its copies and exchanges, which the query's bound covers. */
+    private def openAccount(block: MultiJoin, inputs: Seq[LogicalPlan], probes: LogicalPlan): Unit = {
+      val counted = inputs.map(OpenedPlan.leavesOf(_).flatMap(countedRows).sum)
+      def isCounted(input: LogicalPlan) = Repeatability.isPlain(input) && input.subqueriesAll.isEmpty &&
+        input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && countedRows(leaf).isDefined)
+      val otherRows = Option
+        .when(mayBeLost && inputs.forall(isCounted))(ShuffleBound.ofProbes(SparkSession.active, probes))
+        .filter(bound => bound.most <= LoosestEstimate * (bound.likely + counted.sum))
+      val lookedUpRows = if (mayBeLost) counted.sum - counted.max else 0
+      val likelyRows = inputs.map(new RowSpread().likelyRows(_).toLong)
+      val progress = survivors.probeIn(block, likelyRows, lookedUpRows, otherRows.map(_.most))
+      if (otherRows.isDefined) estimatedProbes :+= probes -> progress
+    }
+
+    private def countedRows(leaf: LogicalPlan): Option[Long] = leaf match {
+      case scan: SurvivorScan => Some(scan.count)
+      case Materialized(_, stage) => stage.rowsIfStored.map(_.rows)
+      case _ => TableSnapshot.of(leaf).map(_.rows)
     }
 
     /** @param atoms for each of the join's, those of the open block that it stands for */

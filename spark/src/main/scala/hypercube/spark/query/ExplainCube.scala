@@ -72,7 +72,8 @@ private[spark] object ExplainCube extends SparkStrategy {
         QueryReducer.mayReduce(session, conf, optimised) && computesNothing
       val reduced = Option.when(mayReduce)(
         new QueryReducer(session, scope, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(opened))
-      ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.report().estimate)
+      val probes = reduced.flatten.toSeq.flatMap(_.estimatedProbes).map(_._1)
+      ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), probes, stats.report().estimate)
     }
   }
 
@@ -81,6 +82,7 @@ private[spark] object ExplainCube extends SparkStrategy {
       session: classic.SparkSession,
       conf: HypercubeConf,
       optimised: LogicalPlan,
+      estimatedProbes: Seq[LogicalPlan],
       reduction: QueryEstimate): QueryEstimate = {
     val lastRound = PreparedJoins.lastRound(optimised)
     def dryRun(block: MultiJoin) = QueryScopes.of(session.sparkContext).apart { scope =>
@@ -129,13 +131,13 @@ private[spark] object ExplainCube extends SparkStrategy {
         .flatMap(joins => outcomes.get(joins.block).map(joins.block -> _))
         .toMap[AnyRef, Either[LogicalPlan, JoinEstimate]]
     val (rest, after) = QueryScopes.of(session.sparkContext).inQuery { scope =>
-      val bound = new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption))
+      val bound = new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption), estimatedProbes = estimatedProbes)
       (
         bound.of(optimised, scope),
         if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else RowEstimate.Zero)
     }
-    val bound =
-      rest.map(rows => (rows + RowEstimate.exactly(first.values.flatMap(_.toOption).map(_.rows).sum.toDouble)).told)
+    val ofBlocks = first.values.flatMap(_.toOption).map(_.rows).sum + reduction.blockRows
+    val bound = rest.map(rows => (rows + RowEstimate.exactly(ofBlocks.toDouble)).told)
     new QueryEstimate(
       blocks.result().asJava,
       fallbacks.result().distinct.asJava,

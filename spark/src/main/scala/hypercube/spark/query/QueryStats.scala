@@ -17,6 +17,7 @@ import hypercube.spark.ledger.{
   ReductionProgress,
   RowLedger,
   ShuffleReads,
+  StatementLedger,
   Work
 }
 import hypercube.spark.runtime.scope.ScratchLease
@@ -32,6 +33,7 @@ final class QueryStats private[spark] (
     extends AutoCloseable {
   private var reductions = Vector.empty[ReductionProgress]
   private val reducedPlans = mutable.Map.empty[LogicalPlan, LogicalPlan]
+  private var estimatedProbes = Vector.empty[(LogicalPlan, JoinProgress)]
   private var fallbacks = Vector.empty[String]
   private var vectorOperators = 0
   private var rowOperators = Vector.empty[String]
@@ -84,6 +86,7 @@ final class QueryStats private[spark] (
   override def close(): Unit = {
     synchronized {
       reducedPlans.clear()
+      estimatedProbes = Vector.empty
       holdings.foreach(_.foreach(_.close()))
       holdings = None
     }
@@ -149,6 +152,14 @@ final class QueryStats private[spark] (
     if (ledger.isWatched) synchronized(reducedPlans(written) = decided)
 
   private[spark] def reductionOf(written: LogicalPlan): Option[LogicalPlan] = synchronized(reducedPlans.get(written))
+
+  /** Notes the parts of a reduced plan that need no bound, since their blocks' estimates have all that they move. */
+  private[spark] def estimated(probes: Seq[(LogicalPlan, JoinProgress)]): Unit =
+    if (ledger.isWatched) synchronized(estimatedProbes ++= probes)
+
+  /** A plan that is run a second time is another statement, which those estimates are no part of. */
+  private[spark] def probesEstimatedIn(statement: StatementLedger): Seq[LogicalPlan] =
+    synchronized(estimatedProbes).collect { case (plan, block) if statement.follows(block) => plan }
 
   private[spark] def mayReduce: Boolean = isReducing
 

@@ -94,10 +94,12 @@ private[query] final class StagedQuery private (
     if (!stats.mayReduce || !QueryReducer.mayReduce(session, conf, plan)) None
     else
       scopes.inQuery { scope =>
-        try
-          scopes.attempt(scope)(
+        try {
+          val reduced = scopes.attempt(scope)(
             new QueryReducer(session, _, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(scans))
-        catch {
+          reduced.foreach(own => stats.estimated(own.estimatedProbes))
+          reduced
+        } catch {
           case InputEvaluationException() =>
             stats.giveUpReducing("an input that was computed first raised an error")
             None

@@ -4,7 +4,6 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
-import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.cell.CellAccount
 import hypercube.spark.layout.{KeyPlacement, ShardPartitioning}
@@ -53,27 +52,22 @@ private[spark] final class Survivors private[spark] (
     scope.hold(lease)
     service.reportTo(listener)
     listener.ledger.holdToLimit(gatheredRows)
-    probed.foreach(_.enter("join"))
+    probed.foreach(_.begin())
   }
 
-  /** The blocks that run as probes, which have no operator of their own to tell of them. */
-  @volatile private[spark] var probed = Vector.empty[JoinProgress]
+  /** The blocks that run as probes. */
+  @volatile private[spark] var probed = Vector.empty[ProbeAccount]
 
-  /**
-   * Its exchanges and copies count their own rows.
-   *
-   * @param likelyRows by atom
-   */
-  private[spark] def probeIn(block: MultiJoin, likelyRows: Seq[Long]): Unit = {
-    val atoms = block.query.atoms.asScala.zip(likelyRows).map { case (atom, rows) =>
-      new JoinEstimate.AtomEstimate(atom.name, java.util.List.of(), rows, 0)
-    }
-    val note = "There is no grid: the largest input probes the others. The rows that move for that count as other rows."
-    val (executors, shares, notes) = (assignment.members, java.util.Map.of[String, Integer](), java.util.List.of(note))
-    val progress = new JoinProgress(block.round)
-    progress.estimated(new JoinEstimate(executors, executors, shares, atoms.asJava, 0, 0, 0, 0, 0, notes), None)
-    lease.onRelease(progress.enter("done"))
-    probed :+= progress
+  /** Opens the account of a block of probes. The arguments are those of [[ProbeAccount.apply]]. */
+  private[spark] def probeIn(
+      block: MultiJoin,
+      likelyRows: Seq[Long],
+      lookedUpRows: Long,
+      otherRows: Option[Double]): JoinProgress = {
+    val account = ProbeAccount(block, assignment.members, likelyRows, lookedUpRows, otherRows, service.events)
+    lease.onRelease(account.progress.enter("done"))
+    probed :+= account
+    account.progress
   }
 
   /** All in one partition. */

@@ -65,12 +65,14 @@ import org.apache.spark.sql.types.DoubleType
  * @param estimated those blocks. One that has met an error in its inputs has the plan that will run instead
  * @param reduced for a plan whose reduction is over, what will run
  * @param mayReduce whether a plan may yet be reduced
+ * @param estimatedProbes the very nodes that are blocks of probes whose estimates have all that they move
  */
 private[spark] final class ShuffleBound(
     session: SparkSession,
     estimated: Map[AnyRef, Option[LogicalPlan]],
     reduced: LogicalPlan => Option[LogicalPlan] = _ => None,
-    mayReduce: LogicalPlan => Boolean = _ => false)
+    mayReduce: LogicalPlan => Boolean = _ => false,
+    estimatedProbes: Seq[LogicalPlan] = Nil)
     extends JoinSelectionHelper {
   import ShuffleBound._
 
@@ -120,7 +122,7 @@ private[spark] final class ShuffleBound(
     Option.when(place.mayBeReduced)(plan).flatMap(reduced) match {
       case Some(decided) =>
         moved(decided, place.copy(mayBeReduced = false, isReduced = QueryReducer.isUnderWay(decided)))
-      case None if place.isAfterJoins && isAJoin(plan) => Nil
+      case None if place.isAfterJoins && isAJoin(plan) || estimatedProbes.exists(_ eq plan) => Nil
       case None =>
         val below = place.below(plan)
         subqueriesOf(plan).flatMap(ofPart(_, below)) ++ ofReducing(plan, place) ++ ofOperator(plan, below)
@@ -446,6 +448,12 @@ private[spark] object ShuffleBound {
     /** Whether the rows that move here are in the figure. */
     def counts: Boolean = feedsAJoin || isAfterJoins
   }
+
+  /** What a block of probes over survivors moves, with the reserve for a loss. Infinite where counting fails. */
+  def ofProbes(session: SparkSession, probes: LogicalPlan): RowEstimate = try {
+    val bound = new ShuffleBound(session, Map.empty)
+    sum(bound.moved(probes, Place(isReduced = true))) * bound.reserve
+  } catch { case NonFatal(failure) if !isCancellation(failure) => RowEstimate(OutputBound.Unbounded, 0) }
 
   /** Bounds the rows of plans over survivors. Infinite where counting fails. */
   def mostRows(session: SparkSession): LogicalPlan => Double = {

@@ -32,9 +32,9 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *   - So is one whose aggregates a join compares, since only a table of its rows lets a reduction use that condition.
  *   - So is an aggregate over another stage, of which it would otherwise need whole groups for each reader.
  *   - So is a grouping by keys that it computes or looks up, which no reduction thins and each reader would shuffle for.
- *   - On one machine, so is a grouping whose aggregates a filter tests, and one over another grouping. The first leaves
+ *   - So is a grouping whose aggregates a filter tests, and one over another grouping. The first leaves
  *     fewer rows than a reduction can see, and the second costs more to repeat than to store.
- *   - On one machine, so are [[PathSteps]], if some reader does not filter them and no block joins them to themselves.
+ *   - So are [[PathSteps]], if some reader does not filter them and no block joins them to themselves.
  *
  * Any other step is left to each reader, where Spark filters it and a reduction thins it by its keys.
  */
@@ -58,7 +58,7 @@ private[spark] object StageChoice {
     conf.reduce && (conf.workers.isEmpty || conf.features.eager)
   }
 
-  /** On a cluster a block that is run twice keeps its exact estimate, and a stage's rows would move to a second executor. */
+  /** Without probes, each reader would need a grid to join the stored paths. */
   def sharesPaths(step: LogicalPlan): Boolean =
     step.containsPattern(INNER_LIKE_JOIN) && SparkSession.getActiveSession.exists { session =>
       ProbeOrder.isAllowedIn(session) && PathSteps.listsPaths(step) && isOn(session) &&

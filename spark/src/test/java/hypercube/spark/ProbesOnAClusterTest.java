@@ -1,0 +1,90 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.QueryReport;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several executors run the plans of one machine, and each block of probes has its own estimate and count. */
+@Tag("slow")
+@Timeout(300)
+class ProbesOnAClusterTest {
+    private static final int EXECUTORS = 3;
+    private static final String STAR = "SELECT a.id, f.flag FROM hops a JOIN flags f ON f.account = a.src";
+    private static final String PAIRS = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
+    private static final String OVER_A_STAGE = """
+            WITH busy AS (SELECT src DIV 2 AS pair, count(*) AS n FROM hops GROUP BY 1 HAVING count(*) > 1)
+            SELECT x.pair, y.n FROM busy x JOIN busy y ON y.pair = x.pair + 1""";
+
+    private static SparkSession cluster;
+
+    private final SparkSession spark = cluster.newSession();
+    private final ExecutorProcesses executors = new ExecutorProcesses(cluster);
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        cluster = LocalSpark.cluster(
+                EXECUTORS, 2, 1024, Map.of("spark.hypercube.shards", 6, "spark.deploy.maxExecutorRetries", -1));
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void awaitExecutors() throws Exception {
+        executors.awaitGreeted(EXECUTORS);
+        Hops.defineIn(spark);
+        spark.conf().set("spark.hypercube.stayRows", 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {STAR, PAIRS})
+    void aBlockOfTablesHasItsOwnEstimateAndNoBound(String sql) {
+        var report = run(sql, () -> {});
+        assertFalse(report.estimate().isBound(), report.estimate()::text);
+        assertTrue(report.shuffledRows() + report.otherRows() <= report.estimate().rows(), report.fields()::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {STAR, PAIRS, OVER_A_STAGE})
+    void itOutlivesALossWithinTheFirstEstimate(String sql) {
+        run(sql, () -> assertTrue(executors.kill(Collections.min(executors.ids())), "The fault struck"));
+    }
+
+    @Test
+    void aBlockOverAStageIsCountedWithinTheBound() {
+        var estimate = run(OVER_A_STAGE, () -> {}).estimate();
+        assertTrue(estimate.isBound() && estimate.blockRows() <= estimate.rows(), estimate::text);
+    }
+
+    private QueryReport run(String sql, Runnable fault) {
+        var expected = Outcome.pairwise(spark, sql);
+        Hypercube.expect(spark.sql(sql));
+        var first = FirstEstimate.of(spark, sql, fault);
+        first.outcome().assertAnswer(expected);
+        first.assertKept();
+        var report = first.outcome().report();
+        assertTrue(report.estimate().text().contains("There is no grid"), report.estimate()::text);
+        assertEquals(1, report.blocks().size());
+        assertEquals(first.rows(), report.estimate().rows());
+        assertTrue(
+                report.shuffledRows() > 0 && report.shuffledRows() <= report.estimate().blockRows(),
+                report.fields()::toString);
+        return report;
+    }
+}
