@@ -68,7 +68,9 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       case _ =>
     })
     extensions.injectPlanNormalizationRule(_ => KeepColumnsOfRandomSplit)
-    extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
+    extensions.injectPlanNormalizationRule { session =>
+      new ShareChoicesOverJoin(session.asInstanceOf[SparkSession], () => QueryStatsRegistry.listener(session))
+    }
     extensions.injectPlanNormalizationRule(_ => KeepKeysOfCorrelations)
     extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)

@@ -72,6 +72,19 @@ class ProbesOnAClusterTest {
         assertTrue(estimate.isBound() && estimate.blockRows() <= estimate.rows(), estimate::text);
     }
 
+    @Test
+    void repeatedKeysAreFoundAndTheirBytesAreCounted() {
+        spark.conf().set("spark.hypercube.eager", true);
+        var sql = """
+                SELECT count(*), sum(id) FROM (SELECT id, row_number() OVER (PARTITION BY src ORDER BY id) AS n FROM hops)
+                WHERE n = 1""";
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        var plan = spark.sql(sql).queryExecution().normalized().toString();
+        assertTrue(plan.contains("may_repeat"), plan);
+        assertTrue(!outcome.report().estimate().scans().isEmpty(), outcome.report().estimate()::text);
+        assertTrue(outcome.report().networkBytes() >= Long.BYTES * Hops.ROWS * (EXECUTORS - 1) / EXECUTORS);
+    }
+
     private QueryReport run(String sql, Runnable fault) {
         var expected = Outcome.pairwise(spark, sql);
         Hypercube.expect(spark.sql(sql));

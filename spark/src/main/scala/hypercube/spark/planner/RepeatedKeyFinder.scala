@@ -8,6 +8,7 @@ import scala.collection.mutable
 import com.google.common.cache.{Cache, CacheBuilder}
 import hypercube.core.tile.{ColumnarRows, RadixSorter}
 import hypercube.spark.layout.InputScans
+import hypercube.spark.ledger.QueryListener
 import hypercube.spark.logical.TableSnapshot
 import hypercube.spark.runtime.ClusterModel
 import hypercube.spark.runtime.codegen.{KeyWords, MayRepeat, RepeatedKeys}
@@ -40,13 +41,15 @@ private[spark] object RepeatedKeyFinder {
 
   /**
    * Among the rows of all the sources together. None if many rows share their keys, or if that is not known and
-   * no query is being run. Also none on a cluster, where the job would move a word for each row before any estimate.
+   * no query is being run.
+   *
+   * @param query gives the listener of this thread's query. Like a reduction's filters, the hashes travel before any
+   *   estimate, and the query that first asks counts their bytes
    */
-  def of(session: SparkSession, sources: Seq[Source]): Option[RepeatedKeys] = {
+  def of(session: SparkSession, sources: Seq[Source], query: () => QueryListener): Option[RepeatedKeys] = {
     val question = session.sparkContext.applicationId -> sources
     def answer = Option(known.getIfPresent(question))
-    val isPossible = ClusterModel.planned(session).sharesDriversProcess && sources.map(_._1.rows).sum <= MostRows
-    if (!isPossible) None
+    if (sources.map(_._1.rows).sum > ClusterModel.planned(session).magnify.rowLimit(MostRows)) None
     else
       answer.getOrElse {
         if (MeasuredSizes.mustGuess() || !QueryScopes.of(session.sparkContext).isInQuery) None
@@ -54,7 +57,7 @@ private[spark] object RepeatedKeyFinder {
           finding.lockInterruptibly()
           try
             answer
-              .orElse(MeasuredSizes.apart(session)(find(session, sources)).tapEach(known.put(question, _)).headOption)
+              .orElse(MeasuredSizes.apart(session)(find(session, sources, query())).tapEach(known.put(question, _)).headOption)
               .flatten
           finally finding.unlock()
         }
@@ -62,16 +65,25 @@ private[spark] object RepeatedKeyFinder {
   }
 
   /** A sample by hash has all the rows of its keys, so it tells cheaply whether the rest is worth sorting. */
-  private def find(session: SparkSession, sources: Seq[Source]): Option[RepeatedKeys] = {
+  private def find(session: SparkSession, sources: Seq[Source], listener: QueryListener): Option[RepeatedKeys] = {
     val rows = sources.map(_._1.rows).sum
     val hashes = session.sparkContext.union(sources.map(hashesOf(session, _)))
     val oneIn = 1 + rows / SampledRows
+    val cluster = ClusterModel.of(session.sparkContext)
+    def sent(words: Long): Unit = listener.sent(0, words * java.lang.Long.BYTES)
+    def ifFewRepeat(some: RDD[Array[Long]], tasks: Int): Option[Seq[Array[Long]]] = {
+      val found = repeatsIn(some, tasks)
+      val sorted = found.map(_.allRows).sum
+      sent(sorted - sorted / cluster.executors + cluster.movesToDriver * found.map(_.hashes.length.toLong).sum)
+      Option.when(found.map(_.theirRows).sum <= MostRepeatedShare * sorted)(found.map(_.hashes))
+    }
     for {
       _ <- ifFewRepeat(hashes.map(Arrays.stream(_).filter(_ % oneIn == 0).toArray), tasks = 1)
       repeated <- ifFewRepeat(hashes, tasks = (1 + rows / TaskRows).toInt)
     } yield {
       val filter = BloomFilter.create(1L + repeated.map(_.length).sum, FalsePositives)
       repeated.foreach(_.foreach(filter.putLong))
+      if (!cluster.sharesDriversProcess) sent(filter.bitSize / java.lang.Long.SIZE * cluster.executors)
       RepeatedKeys(sources.map { case (table, key) => table.id -> key })(session.sparkContext.broadcast(filter))
     }
   }
@@ -86,15 +98,13 @@ private[spark] object RepeatedKeyFinder {
       .map((rows: ColumnarRows) => KeyWords.of(hash, rows))
   }
 
-  private def ifFewRepeat(hashes: RDD[Array[Long]], tasks: Int): Option[Seq[Array[Long]]] = {
-    val found = hashes
+  private def repeatsIn(hashes: RDD[Array[Long]], tasks: Int): Seq[Repeats] =
+    hashes
       .flatMap(byTask(_, tasks))
       .partitionBy(new HashPartitioner(tasks))
       .mapPartitions(parts => Iterator(repeatsAmong(Array.concat(parts.map(_._2).toSeq: _*))))
       .collect()
       .toSeq
-    Option.when(found.map(_.theirRows).sum <= MostRepeatedShare * found.map(_.allRows).sum)(found.map(_.hashes))
-  }
 
   private def byTask(hashes: Array[Long], tasks: Int): Seq[(Int, Array[Long])] = {
     val parts = Array.fill(tasks)(new mutable.ArrayBuilder.ofLong)

@@ -1,5 +1,6 @@
 package hypercube.spark.planner.rules
 
+import hypercube.spark.ledger.QueryListener
 import hypercube.spark.logical.{Repeatability, TableSnapshot}
 import hypercube.spark.logical.scans.OpenedPlan
 import hypercube.spark.planner.RepeatedKeyFinder
@@ -47,7 +48,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *
  * @param query is analysed, and has its WITHs inlined
  */
-private final class LoneRowSplitter(session: SparkSession, query: LogicalPlan) {
+private final class LoneRowSplitter(session: SparkSession, query: LogicalPlan, listener: () => QueryListener) {
 
   /** The copies of one window must be split alike, or they could not be shared. */
   private val answers: mutable.Map[Seq[Source], Option[RepeatedKeys]] = mutable.Map.empty
@@ -73,7 +74,7 @@ private final class LoneRowSplitter(session: SparkSession, query: LogicalPlan) {
       key.forall(part => MayRepeat.canHash(part.dataType)) && sourcesOf(rows, window.orderSpec.map(_.child)).nonEmpty
     sourcesOf(rows, key)
       .filter(_ => isEligible && isLarge(rows) && canBeReadTwice)
-      .flatMap(sources => answers.getOrElseUpdate(sources, RepeatedKeyFinder.of(session, sources)))
+      .flatMap(sources => answers.getOrElseUpdate(sources, RepeatedKeyFinder.of(session, sources, listener)))
   }
 
   private def ofALoneRow: PartialFunction[NamedExpression, NamedExpression] = {

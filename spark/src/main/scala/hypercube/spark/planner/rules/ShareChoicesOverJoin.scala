@@ -1,5 +1,6 @@
 package hypercube.spark.planner.rules
 
+import hypercube.spark.ledger.QueryListener
 import hypercube.spark.logical.{
   CubeJoin,
   FallbackPolicy,
@@ -35,8 +36,10 @@ import org.apache.spark.sql.hypercube.PlanInternals
  * not know it again.
  *
  * In a batch the same is done for each step that [[StageChoice]] takes for a stage.
+ *
+ * @param query gives the listener of the query that the calling thread works for
  */
-private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends Rule[LogicalPlan] {
+private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: () => QueryListener) extends Rule[LogicalPlan] {
   override def apply(written: LogicalPlan): LogicalPlan = {
     lazy val isStaged = StageChoice.isOn(session)
     val maySplit = written.containsPattern(WINDOW) && RecogniseMultiJoins.appliesTo(written) && isStaged
@@ -50,7 +53,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
   /** This comes first, so that a shared window holds only the rows whose keys repeat. */
   private def withLoneRowsSplitOff(written: LogicalPlan): LogicalPlan = {
     val whole = inlined(written)
-    val split = new LoneRowSplitter(session, whole).result
+    val split = new LoneRowSplitter(session, whole, query).result
     if ((split eq whole) || stepsOf(whole).exists(PlanInternals.isCached(session, _, this))) written else split
   }
 
