@@ -238,7 +238,7 @@ private[spark] final class QueryReducer(
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
     // groupings below it would then have to be reduced again, each by itself.
     val blocks = opened.collect { case open: OpenBlock => open }
-    val mayFold = !reduced.hasJoinedHops && !costsLessThanTheFiles(planner, run.result) && reduced.plan.exists(
+    val mayFold = !reduced.hasJoinedHops && !costsLessThanTheFiles(planner, run.result, cluster) && reduced.plan.exists(
       _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
       blocks.forall(_.children.forall(OpenedPlan.onlyScans))
     // A covered reduction has counted only the rows that its cover had left.
@@ -262,17 +262,20 @@ private[spark] final class QueryReducer(
     }
   }
 
-  /** On one machine, where the rows that a fold saves would cross no network. */
-  private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult): Boolean =
-    ClusterModel.planned(session).sharesDriversProcess && {
-      val byTable =
-        planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
-      val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
-      result.rows < byTable.map { case (table, rows) =>
-        (if (withStrings(table)) QueryReducer.WorthReadingStrings
-         else QueryReducer.WorthReadingSurvivors) * table.rows + rows
-      }.sum
-    }
+  /**
+   * A fold reads each table's files once, and copies its rows once for all their uses. The more executors there are, the
+   * more copies a grid makes of a row, and the less the reading counts beside them.
+   */
+  private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult, cluster: ClusterModel): Boolean = {
+    val byTable =
+      planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
+    val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
+    val copies = math.cbrt(cluster.executors.toDouble)
+    result.rows < byTable.map { case (table, rows) =>
+      val reading = if (withStrings(table)) QueryReducer.WorthReadingStrings else QueryReducer.WorthReadingSurvivors
+      reading * table.rows / copies + rows
+    }.sum
+  }
 
   private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
     batch
