@@ -28,7 +28,7 @@ import hypercube.spark.logical.{
 }
 import hypercube.spark.logical.scans.OpenedPlan
 import hypercube.spark.planner.{QueryReducer, RowSpread}
-import hypercube.spark.runtime.{ClusterModel, DriverRuntime, HypercubeSettings}
+import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
 import org.apache.spark.SparkException
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
@@ -461,7 +461,7 @@ private[spark] object ShuffleBound {
       session,
       new InputCounts(session),
       countsFilters = false,
-      countsStrings = ClusterModel.planned(session).sharesDriversProcess)
+      countsStrings = true)
     plan =>
       try bound.rows(plan)
       catch { case NonFatal(failure) if !isCancellation(failure) => OutputBound.Unbounded }
