@@ -7,9 +7,10 @@ import java.util.concurrent.locks.ReentrantLock
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.{SameRowsRdd, StageLineage}
 import hypercube.spark.ledger.{ChargedRdd, QueryListener}
+import hypercube.spark.logical.scans.OpenedPlan
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import hypercube.spark.runtime.columnar.BatchRows
-import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
+import hypercube.spark.runtime.scope.{QueryScope, QueryScopes, ScratchLease}
 import hypercube.spark.runtime.wide.WideJobs
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.expressions.{Expression, SubqueryExpression}
@@ -91,13 +92,20 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
     def begin(own: QueryScope): Unit = reduced.foreach { case (_, start) => start(own, listener) }
     lazy val executed = physical
     lazy val chunks = BatchRows.chunksOf(executed.execute(), plan.output.map(_.dataType))
+    val twice = ClusterModel.of(session.sparkContext).canLoseExecutors
+    val (gate, copies) = (DriverRuntime.of(session.sparkContext).scheduling.stages, if (twice) 3 else 2)
+    val forecastBytes = copies * likelyBytes
+    val (query, place) = (scope.root.id, new ScratchLease)
+    place.onRelease(gate.leave(query))
+    scope.root.hold(place)
+    if (!gate.tryEnter(query, forecastBytes)) listener.heldBack(gate.enter(query, forecastBytes))
     val first = QueryScopes.of(session.sparkContext).apart { own =>
       begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
       val charged = ChargedRdd.forStoring(listener.ledger, source.getOrElse(chunks))
-      val twice = ClusterModel.of(session.sparkContext).canLoseExecutors
       WideJobs.allowing(session.sparkContext)(ReplicatedRdd.backedBy(source, charged, twice, scope.onDiscard)(_.size))
     }
+    gate.correct(query, copies * first.bytes - forecastBytes)
     listener.moved(first.copiedRows)
     listener.sent(0, first.copiedBytes)
     placed = Option
@@ -106,6 +114,12 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
       .filter(_._1.numPartitions == first.getNumPartitions)
     origin = Some(StageLineage.of(first, chunks, scope, listener)(begin))
     first
+  }
+
+  /** Of one copy, if it has as many rows as its largest input. There may be a second, and one more that is laid out. */
+  private def likelyBytes: Long = {
+    val inputRows = OpenedPlan.leavesOf(definition).flatMap(OpenedPlan.countedRows)
+    inputRows.maxOption.getOrElse(0L) * plan.output.map(_.dataType.defaultSize).sum
   }
 
   /** Whether it only scans, as for a list of VALUES or a small file. */

@@ -1,9 +1,9 @@
 package hypercube.spark.planner
 
 import hypercube.spark.exec.cell.{CellAccount, GridBlock, ReducedJoin, SingleCellBlock}
-import hypercube.spark.layout.reduction.{SurvivorScan, Survivors}
+import hypercube.spark.layout.reduction.Survivors
 import hypercube.spark.ledger.JoinProgress
-import hypercube.spark.logical.{DeferredColumns, FlattenedJoins, JoinBlock, Materialized, MultiJoin, Repeatability, TableSnapshot}
+import hypercube.spark.logical.{DeferredColumns, FlattenedJoins, JoinBlock, Materialized, MultiJoin, Repeatability}
 import hypercube.spark.logical.scans.{NumberedScan, OpenBlock, OpenedPlan, WantedGroups}
 import hypercube.spark.planner.bounds.ShuffleBound
 import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter, RightOuter}
@@ -101,9 +101,9 @@ private[planner] object ReducedPlan {
 
     /** In one process no shard is ever fetched, so the block has only its copies and exchanges, which the query's bound covers. */
     private def openAccount(block: MultiJoin, inputs: Seq[LogicalPlan], probes: LogicalPlan): Unit = {
-      val counted = inputs.map(OpenedPlan.leavesOf(_).flatMap(countedRows).sum)
+      val counted = inputs.map(OpenedPlan.leavesOf(_).flatMap(OpenedPlan.countedRows).sum)
       def isCounted(input: LogicalPlan) = Repeatability.isPlain(input) && input.subqueriesAll.isEmpty &&
-        input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && countedRows(leaf).isDefined)
+        input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && OpenedPlan.countedRows(leaf).isDefined)
       val otherRows = Option
         .when(mayBeLost && inputs.forall(isCounted))(ShuffleBound.ofProbes(SparkSession.active, probes))
         .filter(bound => bound.most <= LoosestEstimate * (bound.likely + counted.sum))
@@ -111,12 +111,6 @@ private[planner] object ReducedPlan {
       val likelyRows = inputs.map(new RowSpread().likelyRows(_).toLong)
       val progress = survivors.probeIn(block, likelyRows, lookedUpRows, otherRows.map(_.most))
       if (otherRows.isDefined) estimatedProbes :+= probes -> progress
-    }
-
-    private def countedRows(leaf: LogicalPlan): Option[Long] = leaf match {
-      case scan: SurvivorScan => Some(scan.count)
-      case Materialized(_, stage) => stage.rowsIfStored.map(_.rows)
-      case _ => TableSnapshot.of(leaf).map(_.rows)
     }
 
     /** @param atoms for each of the join's, those of the open block that it stands for */

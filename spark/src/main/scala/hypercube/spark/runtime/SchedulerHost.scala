@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.schedule.{ClusterReading, QueryLease, RoundLease, Scheduler}
+import hypercube.core.schedule.{ClusterReading, QueryLease, RoundLease, Scheduler, StageGate}
 import hypercube.spark.runtime.scope.QueryScope
 import org.apache.spark.Success
 import org.apache.spark.scheduler.{SparkListener, SparkListenerApplicationEnd, SparkListenerTaskEnd}
@@ -28,6 +28,7 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
   private var tasks, threads = Map.empty[String, Map[String, Int]]
   private var holds = QueryPool.Holds(Map.empty, Map.empty, 1)
 
+  val stages: StageGate = new StageGate(java.time.Duration.ofMinutes(10))
   val scheduler = new Scheduler(this)
 
   runtime.scheduler.listenApart(new SparkListener {
@@ -61,7 +62,7 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
       val load = (used(Some(free.executor)) / holds.coresEach).min(1)
       new ClusterReading.OfExecutor(free.executor, load, memory.getOrElse(free.executor, 0L), free.disk, free.bytes)
     }
-    new ClusterReading(
+    val reading = new ClusterReading(
       executors.asJava,
       machines,
       slots,
@@ -69,6 +70,8 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
       threads.transform((_, byExecutor) => Int.box(byExecutor.values.sum)).asJava,
       finishedTasks.get + runtime.wideJobs.finishedLanes
     )
+    stages.measured(reading)
+    reading
   }
 
   /** Each executor gets the part of a query's share that it has of its tasks and lanes, and lends the slots beyond that. */

@@ -3,6 +3,7 @@ package hypercube.spark.logical.scans
 import hypercube.spark.logical.{
   BroadcastBlock,
   BroadcastJoins,
+  CountedScan,
   CubeJoin,
   FlattenedJoins,
   JoinBlock,
@@ -200,6 +201,13 @@ object OpenedPlan {
     case scan: NumberedScan => tablesOf(scan.written)
     case Materialized(_, shared) => tablesOf(shared.plan)
     case leaf => TableSnapshot.of(leaf)
+  }
+
+  /** The rows of a leaf, if they are known without a job. */
+  def countedRows(leaf: LogicalPlan): Option[Long] = leaf match {
+    case scan: CountedScan => Some(scan.count)
+    case Materialized(_, stage) => stage.rowsIfStored.map(_.rows)
+    case _ => TableSnapshot.of(leaf).map(_.rows)
   }
 
   /** Also those within blocks. */
