@@ -57,7 +57,8 @@ class ProbesOnAClusterTest {
     void aBlockOfTablesHasItsOwnEstimateAndNoBound(String sql) {
         var report = run(sql, () -> {});
         assertFalse(report.estimate().isBound(), report.estimate()::text);
-        assertTrue(report.shuffledRows() + report.otherRows() <= report.estimate().rows(), report.fields()::toString);
+        assertTrue(
+                report.shuffledRows() + report.otherRows() <= report.estimate().rows(), report.fields()::toString);
     }
 
     @ParameterizedTest
@@ -81,7 +82,8 @@ class ProbesOnAClusterTest {
         var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = spark.sql(sql).queryExecution().normalized().toString();
         assertTrue(plan.contains("may_repeat"), plan);
-        assertTrue(!outcome.report().estimate().scans().isEmpty(), outcome.report().estimate()::text);
+        assertTrue(
+                !outcome.report().estimate().scans().isEmpty(), outcome.report().estimate()::text);
         assertTrue(outcome.report().networkBytes() >= Long.BYTES * Hops.ROWS * (EXECUTORS - 1) / EXECUTORS);
     }
 
@@ -96,7 +98,8 @@ class ProbesOnAClusterTest {
         assertEquals(1, report.blocks().size());
         assertEquals(first.rows(), report.estimate().rows());
         assertTrue(
-                report.shuffledRows() > 0 && report.shuffledRows() <= report.estimate().blockRows(),
+                report.shuffledRows() > 0
+                        && report.shuffledRows() <= report.estimate().blockRows(),
                 report.fields()::toString);
         return report;
     }

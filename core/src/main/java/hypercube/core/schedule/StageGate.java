@@ -35,7 +35,8 @@ public final class StageGate {
         var byDisk = new HashMap<String, Long>();
         reading.executors().forEach(executor -> byDisk.put(executor.disk(), executor.freeBytes()));
         if (!byDisk.isEmpty()) {
-            roomBytes = USABLE * byDisk.values().stream().mapToDouble(Long::doubleValue).sum();
+            roomBytes = USABLE
+                    * byDisk.values().stream().mapToDouble(Long::doubleValue).sum();
             notifyAll();
         }
     }
@@ -88,7 +89,8 @@ public final class StageGate {
     }
 
     private boolean fits(long bytes) {
-        double taken = bytesByQuery.values().stream().mapToDouble(Long::doubleValue).sum();
+        double taken =
+                bytesByQuery.values().stream().mapToDouble(Long::doubleValue).sum();
         return bytesByQuery.isEmpty() || taken + bytes <= roomBytes;
     }
 }

@@ -266,7 +266,10 @@ private[spark] final class QueryReducer(
    * A fold reads each table's files once, and copies its rows once for all their uses. The more executors there are, the
    * more copies a grid makes of a row, and the less the reading counts beside them.
    */
-  private def costsLessThanTheFiles(planner: ReductionPlanner, result: ReductionResult, cluster: ClusterModel): Boolean = {
+  private def costsLessThanTheFiles(
+      planner: ReductionPlanner,
+      result: ReductionResult,
+      cluster: ClusterModel): Boolean = {
     val byTable =
       planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
     val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)

@@ -57,7 +57,11 @@ private[spark] object RepeatedKeyFinder {
           finding.lockInterruptibly()
           try
             answer
-              .orElse(MeasuredSizes.apart(session)(find(session, sources, query())).tapEach(known.put(question, _)).headOption)
+              .orElse(
+                MeasuredSizes
+                  .apart(session)(find(session, sources, query()))
+                  .tapEach(known.put(question, _))
+                  .headOption)
               .flatten
           finally finding.unlock()
         }

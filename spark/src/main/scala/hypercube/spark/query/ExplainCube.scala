@@ -131,7 +131,10 @@ private[spark] object ExplainCube extends SparkStrategy {
         .flatMap(joins => outcomes.get(joins.block).map(joins.block -> _))
         .toMap[AnyRef, Either[LogicalPlan, JoinEstimate]]
     val (rest, after) = QueryScopes.of(session.sparkContext).inQuery { scope =>
-      val bound = new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption), estimatedProbes = estimatedProbes)
+      val bound = new ShuffleBound(
+        session,
+        first.transform((_, outcome) => outcome.left.toOption),
+        estimatedProbes = estimatedProbes)
       (
         bound.of(optimised, scope),
         if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else RowEstimate.Zero)

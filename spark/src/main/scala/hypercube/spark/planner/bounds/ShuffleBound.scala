@@ -457,11 +457,7 @@ private[spark] object ShuffleBound {
 
   /** Bounds the rows of plans over survivors. Infinite where counting fails. */
   def mostRows(session: SparkSession): LogicalPlan => Double = {
-    lazy val bound = new OutputBound(
-      session,
-      new InputCounts(session),
-      countsFilters = false,
-      countsStrings = true)
+    lazy val bound = new OutputBound(session, new InputCounts(session), countsFilters = false, countsStrings = true)
     plan =>
       try bound.rows(plan)
       catch { case NonFatal(failure) if !isCancellation(failure) => OutputBound.Unbounded }

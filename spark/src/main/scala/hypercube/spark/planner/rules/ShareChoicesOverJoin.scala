@@ -39,7 +39,8 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *
  * @param query gives the listener of the query that the calling thread works for
  */
-private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: () => QueryListener) extends Rule[LogicalPlan] {
+private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: () => QueryListener)
+    extends Rule[LogicalPlan] {
   override def apply(written: LogicalPlan): LogicalPlan = {
     lazy val isStaged = StageChoice.isOn(session)
     val maySplit = written.containsPattern(WINDOW) && RecogniseMultiJoins.appliesTo(written) && isStaged
