@@ -38,12 +38,13 @@ def lost_its_table(name, report):
     return has_table(name, report) and "The layout was lost" in str(report)
 
 
+STAYING = ("stays where it is", "probes the others")
 PATHS = {
     "reduced through a union": passes_a_union,
     "reduced through windows and lookups": looks_up,
     "had a temporary table": has_table,
     "    and lost the layout": lost_its_table,
-    "left its largest input in place": says("stays where it is"),
+    "left its largest input in place": lambda name, report: any(words in str(report) for words in STAYING),
     "had its groups and windows in place": groups_in_place,
     "had a quorum counted in the shards": counts_a_quorum,
 }

@@ -70,6 +70,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Rounding a fold](rounding-a-fold.md)
 - [Long reductions, and the end of a night](long-reductions.md)
 - [One ledger for the rows that a query moves](row-ledger.md)
+- [Probes on clusters](probes-on-clusters.md)
 - [The rows that have a figure of their own](rows-outside-the-estimate.md)
 - [A budget for each key's searches](search-budget.md)
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)

@@ -51,4 +51,4 @@ takes each way of reading and joining, on one machine with 24 million rows and o
 - **The tables have a few hundred thousand rows at most,** so the factor for 250 machines is in the tens of thousands, and the floor of 1,000 rows keeps more single cells than a full night would have. The files show changes, and are no forecast.
 - DuckDB makes the tables on one thread, and the test fixes Spark's cores and pages and the memory of a cell, so that the computer does not matter.
 
-The first records show the fork that is to be lifted: blocks run as probes on one machine, and never on 250.
+The first records showed a fork that has since [been lifted](probes-on-clusters.md): blocks ran as probes on one machine, and never on 250.

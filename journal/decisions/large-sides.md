@@ -74,9 +74,7 @@ We first took that night's tail for stages that had found no room. Only 4 had.
 
 ## What is left
 
-- Nothing limits how many large stages a night computes at once. On those eight machines, some took 5 to 7 GB each as tables, beside their stored rows, and the disks filled. A gate belongs in the scheduler.
-  A round's lease of scratch space will not do as it is, since a stage's own rounds would be refused for the stage's reservation.
-- On a cluster, a stage reads Parquet unthinned if its top block only looks up small tables, and gets a grid for any other lookup.
+- On those eight machines, some stages took 5 to 7 GB each as tables, beside their stored rows, and the disks filled. [A gate](probes-on-clusters.md#the-gate-for-stages) now limits them, and blocks are probes on clusters too.
 - A semi or anti join always builds its right side, although the left may be far smaller.
 - A subquery that counts the rows below each value lists every pair (t25: 57 s for 15,000 rows), and `array_contains` is no key (u03: 9.5 s).
 - Eight of the 91 queries are still over 3 times DuckDB's time plus 1 s in their first runs. Five are held out, and were not read: r15, k03, r24, r18 and r03, at 3 to 10 s.

@@ -34,7 +34,7 @@ The split alone was worse, because of three queries.
 
 ## What is left
 
-- A cluster does not use it. Finding the keys would shuffle a word for each row outside any estimate, and at 6 billion rows the filter would take 72 MB.
+- No table of over 200 million rows uses it, also [on a cluster](probes-on-clusters.md). At 6 billion rows the filter would take 72 MB.
 - Testing the filter is a third of those reductions' time, since the lone rows and the others are two predicates, in each copy. A long night pays that again whenever one drops out of the 32 cached predicates.
 - The readers' witnesses thin the small stage by at most a sixth, and cost a second reduction.
 - A row's partner in a lookup, and computed columns, are still not kept. Probes took 2 to 6% of the executors' time on the layered and marketplace nights.

@@ -43,7 +43,6 @@ A broadcast block holds its own latest run, in place of a weak map. One thing ch
 
 | Step | Design | Take care |
 |---|---|---|
-| Probes | They get `Work.Shards` for the atoms that they read in place, granted once on the driver from the survivors' counts, and an estimate of as many rows | `Survivors.probeIn` still tells an estimate of 0, so probes are still off on a cluster |
 | `StatementLedger.spend` | It could read the ledger's own exchanges | It has only one statement's, only those that feed a join, and has them before they are granted |
 | `QueryOwner.byQuery` | It is still a weak map, and goes with `QueryContext` | An owner must outlive its watch, since a Dataset may run again |
 | `RepeatedFetches` | It learns of a repeat from Spark's listener bus, after the task has begun. A job without Spark's tasks must instead call `grant(ShuffleReader(stage), lostPartitions, rows, Recovery)` before it launches again | `ShuffleReads` corrects a grant by what the task really read. Keep that correction |

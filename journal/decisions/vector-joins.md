@@ -57,6 +57,8 @@ tables, so that a grid could fold them, but its hop was then reduced a second ti
 
 ## Why blocks stay multiway on a cluster
 
+They [no longer do](probes-on-clusters.md). This was the reason.
+
 The fault tests ask that a join of plain tables has an exact estimate, and that each block's ledger counts rows. A block of probes failed both. It may move nothing, yet a task that runs away from its shard,
 as after a loss, fetches the shard's survivors. So its estimate can only be a bound. We kept the promise: `ProbeOrder.isAllowedIn` is false on a cluster.
 
