@@ -70,6 +70,10 @@ public record Outcome(Answer answer, QueryReport report) {
         return blocksThatNote("stays where it is");
     }
 
+    public int blocksOfProbes() {
+        return blocksThatNote("There is no grid");
+    }
+
     /** The rows that the blocks shuffled, over their own estimates. */
     public double accuracy() {
         long estimated = report.estimate().blockRows();

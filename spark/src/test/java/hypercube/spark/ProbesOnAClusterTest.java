@@ -26,8 +26,8 @@ class ProbesOnAClusterTest {
     private static final String STAR = "SELECT a.id, f.flag FROM hops a JOIN flags f ON f.account = a.src";
     private static final String PAIRS = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
     private static final String OVER_A_STAGE = """
-            WITH busy AS (SELECT src DIV 2 AS pair, count(*) AS n FROM hops GROUP BY 1 HAVING count(*) > 1)
-            SELECT x.pair, y.n FROM busy x JOIN busy y ON y.pair = x.pair + 1""";
+            WITH busy AS (SELECT account, sum(flag) AS n FROM flags GROUP BY account HAVING sum(flag) > 9)
+            SELECT a.id, x.n, y.n FROM hops a JOIN busy x ON x.account = a.src JOIN busy y ON y.account = a.dst + 3""";
 
     private static SparkSession cluster;
 
@@ -77,8 +77,8 @@ class ProbesOnAClusterTest {
     void repeatedKeysAreFoundAndTheirBytesAreCounted() {
         spark.conf().set("spark.hypercube.eager", true);
         var sql = """
-                SELECT count(*), sum(id) FROM (SELECT id, row_number() OVER (PARTITION BY src ORDER BY id) AS n FROM hops)
-                WHERE n = 1""";
+                WITH first AS (SELECT *, row_number() OVER (PARTITION BY src ORDER BY id) AS n FROM hops)
+                SELECT a.id, b.id FROM first a JOIN first b ON b.src = a.dst WHERE a.n = 1 AND b.n = 1""";
         var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = spark.sql(sql).queryExecution().normalized().toString();
         assertTrue(plan.contains("may_repeat"), plan);

@@ -96,10 +96,11 @@ record Court(Engines engines) {
 
     /**
      * A copied input is estimated before its filters. So is a single cell's, in which Spark's own joins may leave a scan
-     * unread.
+     * unread. That of a block of probes includes its copies and exchanges.
      */
     private static boolean isCeiling(Outcome outcome) {
         return outcome.stayingBlocks() > 0
+                || outcome.blocksOfProbes() > 0
                 || outcome.singleCells() > 0 && !outcome.fallbacks().isEmpty();
     }
 
