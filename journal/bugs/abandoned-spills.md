@@ -13,3 +13,7 @@ when those tasks have ended.
 **Test.** `DamagedScratchTest.aSpillThatAnInterruptBreaksOffIsDeletedAndItsNeighbourIsNot`. `StoppedClientTest` is unchanged.
 
 **Cost.** Each task that fails or is cancelled lists its executor's scratch folders once. That was not timed.
+
+**Again, in lanes.** Lanes began to [write shuffles](../decisions/shuffles-in-lanes.md), and the plugin heard only of tasks. So a cancelled lane's spill stayed, and any task that failed or was cancelled
+deleted the spills of the lanes beside it. Those failed, and were left to Spark. It was found by reading which plugins a lane calls. The plugin now counts lanes,
+and `aLanesSpillOutlastsAFailedTaskButNotItsOwnLane` shows both.

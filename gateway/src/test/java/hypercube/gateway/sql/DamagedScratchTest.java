@@ -1,8 +1,10 @@
 package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkEnv;
@@ -33,6 +39,7 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.hypercube.DamagedBytesException;
+import org.apache.spark.sql.hypercube.LaneTask;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.StoredMapInputRdd;
 import org.apache.spark.storage.RDDBlockId;
@@ -51,6 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import scala.Function1;
+import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
 /** Under a gateway's settings, what Spark has in damaged scratch files is computed again. */
@@ -245,6 +253,27 @@ class DamagedScratchTest {
                         .map(interrupted, Encoders.LONG())
                         .repartition(4, functions.col("value"))
                         .toJavaRDD()));
+        assertEquals(List.of(), filesNamed("temp_shuffle_.*"));
+    }
+
+    @Test
+    void aLanesSpillOutlastsAFailedTaskButNotItsOwnLane() {
+        var lane = new LaneTask(-2, 0, 1, new Properties());
+        Function1<TaskContext, Object> cancelledWriter = task -> {
+            var disk = SparkEnv.get().blockManager().diskBlockManager();
+            File spill = disk.createTempShuffleBlock()._2();
+            assertDoesNotThrow(spill::createNewFile);
+            var mistaken = CompletableFuture.runAsync(
+                    () -> session.range(1).toJavaRDD().map(id -> 1 / id).count(), work -> new Thread(work).start());
+            assertInstanceOf(
+                    SparkException.class,
+                    assertThrows(CompletionException.class, mistaken::join).getCause());
+            assertTrue(spill.exists(), "The lane has lost its spill");
+            throw new CancellationException();
+        };
+        assertThrows(
+                CancellationException.class,
+                () -> lane.run(CollectionConverters.asScala(LaneTask.plugins()), cancelledWriter));
         assertEquals(List.of(), filesNamed("temp_shuffle_.*"));
     }
 

@@ -8,12 +8,12 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.error.ErrorCode
-import hypercube.spark.runtime.wide.Lanes
 import org.apache.commons.lang3.concurrent.BasicThreadFactory
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{ExceptionFailure, SparkContext, TaskContext, TaskFailedReason}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerJobEnd, SparkListenerJobStart, SparkListenerTaskEnd}
+import org.apache.spark.sql.hypercube.LaneTask
 import org.slf4j.LoggerFactory
 
 /**
@@ -63,11 +63,11 @@ private final class ExecutorGuard extends ExecutorPlugin {
       if (TaskReaper.reap() > patience && isReplaceable) exit(ReapedExitCode, s"a cancelled task has run for $patience")
     } catch { case _: OutOfMemoryError => }
     timer.scheduleWithFixedDelay(() => reap(), ReapEveryMillis, ReapEveryMillis, TimeUnit.MILLISECONDS)
-    Lanes.plugins.add(this)
+    LaneTask.plugins.add(this)
   }
 
   override def shutdown(): Unit = {
-    Lanes.plugins.remove(this)
+    LaneTask.plugins.remove(this)
     timer.shutdownNow()
   }
 

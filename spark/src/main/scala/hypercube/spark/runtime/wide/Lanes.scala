@@ -1,6 +1,6 @@
 package hypercube.spark.runtime.wide
 
-import java.util.concurrent.{CopyOnWriteArraySet, ExecutorService, Executors, ThreadFactory}
+import java.util.concurrent.{ExecutorService, Executors, ThreadFactory}
 
 import scala.collection.mutable
 import scala.concurrent.{Future, Promise}
@@ -11,7 +11,6 @@ import scala.util.Try
 import hypercube.core.schedule.LaneScheduler
 import hypercube.spark.runtime.{DriverRequest, MessageSerializer}
 import org.apache.spark.Partition
-import org.apache.spark.api.plugin.ExecutorPlugin
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.hypercube.QueryPool
 import org.apache.spark.sql.hypercube.{HeldTasks, LaneTask}
@@ -108,7 +107,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
   }
 
   private def runLane(job: Job, lane: LaneAssignment, task: LaneTask): Unit = try {
-    val value = task.run(Lanes.plugins.asScala) { context =>
+    val value = task.run(LaneTask.plugins.asScala) { context =>
       MessageSerializer.read[LaneWork](job.spec.work).run(MessageSerializer.read[Partition](lane.partition), context)
     }
     keep(job, lane.result, task.outcome(value))
@@ -142,13 +141,6 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
 }
 
 private[spark] object Lanes {
-
-  /**
-   * The plugins that hear of each lane's start and end, as Spark tells them of a task's. Others need not: if a lane
-   * fails, one of Spark's tasks meets the same trouble next.
-   */
-  val plugins: java.util.Set[ExecutorPlugin] = new CopyOnWriteArraySet[ExecutorPlugin]
-
   private[wide] def daemons(name: String): ThreadFactory = { work =>
     val thread = new Thread(null, work, s"hypercube-$name", 0, false)
     thread.setDaemon(true)

@@ -5,14 +5,14 @@ import java.io.File
 import scala.collection.mutable
 
 import org.apache.spark.{SparkEnv, TaskFailedReason}
-import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
+import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 
 /**
  * Deletes the spill that a shuffle's writer was writing when its task was cancelled or failed. Spark remembers a spill only
  * once it is whole, and would keep a broken one for as long as the executor lives.
  *
  * A spill's name does not say whose it is. But no spill outlives its task, so one that was there when a task failed is
- * abandoned if it is still there when all the tasks of that moment have ended.
+ * abandoned if it is still there when all the tasks of that moment have ended. Lanes count as tasks.
  */
 final class AbandonedSpillsPlugin extends SparkPlugin {
   override def driverPlugin: DriverPlugin = null
@@ -21,6 +21,10 @@ final class AbandonedSpillsPlugin extends SparkPlugin {
   override def executorPlugin: ExecutorPlugin = new ExecutorPlugin {
     private val running = mutable.Set.empty[Thread]
     private val possibleOwners = mutable.Map.empty[File, mutable.Set[Thread]]
+
+    override def init(plugin: PluginContext, extra: java.util.Map[String, String]): Unit = LaneTask.plugins.add(this)
+
+    override def shutdown(): Unit = LaneTask.plugins.remove(this)
 
     override def onTaskStart(): Unit = synchronized(running += Thread.currentThread)
 

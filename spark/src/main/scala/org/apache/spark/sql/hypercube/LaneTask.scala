@@ -1,6 +1,7 @@
 package org.apache.spark.sql.hypercube
 
 import java.util.Properties
+import java.util.concurrent.CopyOnWriteArraySet
 import java.util.concurrent.atomic.AtomicLong
 
 import org.apache.spark.{ExceptionFailure, MapOutputTrackerWorker, SparkContext, SparkEnv, TaskContext, TaskContextImpl}
@@ -103,6 +104,12 @@ object LaneTask {
 
   /** Spark's tasks count upwards from 0, and it gives -1024 to a thread that is no task. */
   private val ownIds: AtomicLong = new AtomicLong(-1024)
+
+  /**
+   * The plugins that hear of each lane's start and end, as Spark tells them of a task's. One that only answers a failure
+   * need not: if a lane fails, one of Spark's tasks meets the same trouble next.
+   */
+  val plugins: java.util.Set[ExecutorPlugin] = new CopyOnWriteArraySet[ExecutorPlugin]
 
   final case class Outcome(value: Array[Byte], accumulators: Seq[AccumulatorV2[_, _]])
 
