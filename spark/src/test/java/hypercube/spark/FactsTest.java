@@ -67,6 +67,24 @@ class FactsTest {
             WHERE b.amount < a.amount + 900 * p.rate - 900 * q.rate""");
     }
 
+    /** The second lookup's key is the first column of one small table, and that of the other means something else. */
+    @ParameterizedTest
+    @ValueSource(strings = {"coalesce(z.risk, 1) = 1", "t.units > coalesce(z.risk, 0) * 20 - 10"})
+    void aLookupByAColumnOfAnotherLookupKeepsTheTwoTablesApart(String test) {
+        Snapshots.define(spark, "periods", """
+            SELECT id % 4 AS zone, 'C' || id DIV 2 AS currency, id * 80 AS most,
+              timestamp_seconds(id % 2 * 400000) AS since, timestamp_seconds(id % 2 * 400000 + 400000) AS upto
+            FROM range(12)""");
+        Snapshots.define(spark, "zones", """
+            SELECT * FROM VALUES (0L, 0L, 2, 1), (0L, 1L, 0, 1), (1L, 2L, 1, 1), (1L, 3L, 1, 0)
+              AS zones(parent, zone, risk, live)""");
+        survivors("""
+            SELECT count(*), sum(t.id), sum(z.parent) FROM t
+            JOIN periods p ON p.currency = t.currency AND t.sent >= p.since AND t.sent < p.upto
+            LEFT JOIN zones z ON z.zone = p.zone AND z.live = 1
+            WHERE t.amount > p.most AND\s""" + test);
+    }
+
     @Test
     void aFactRaisesNoErrorForARowThatNoQueryWants() {
         spark.conf().set("spark.sql.ansi.enabled", true);

@@ -93,9 +93,13 @@ private[scans] object FactFolding {
       conditions: Seq[Expression],
       owners: Expression => Set[Witness]): Option[Seq[Expression]] = {
     val own = partnerColumns(partner.scan, partner.symbols)
-    val (alone, others) = conditions.partition(owners(_) == Set[Witness](partner))
+    // Inside a further lookup, a PartnerColumn would name a column of that lookup's table.
+    def looksUpByPartner(condition: Expression) =
+      condition.exists(part => part.isInstanceOf[LookedUp] && owners(part)(partner))
+    val (alone, others) =
+      conditions.partition(condition => owners(condition) == Set[Witness](partner) && !looksUpByPartner(condition))
     def isMatch(host: Witness)(condition: Expression) =
-      PartialFunction.cond(condition) { case BinaryComparison(left, right) =>
+      !looksUpByPartner(condition) && PartialFunction.cond(condition) { case BinaryComparison(left, right) =>
         Set(owners(left), owners(right)) == Set(Set[Witness](host), Set[Witness](partner))
       }
     def keysOf(host: Witness) =
