@@ -135,6 +135,33 @@ class LostLayoutTest {
         assertTrue(inAPass || events.contains("reduced again"), events);
     }
 
+    /** The second reduction must keep just the same rows, by the same fact, further key and seek. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", " WHERE a.src IN (3, 5, 8, 13, 21)"})
+    void underAQueryThatFactsHaveThinned(String seek) throws Exception {
+        var payments = spark.sql("""
+                SELECT id, id % 500 AS src, CAST(pmod(hash(id), 500) AS BIGINT) AS dst, 'C' || id % 7 AS currency,
+                  pmod(hash(id, 1), 1000) AS amount FROM range(30000)""");
+        Snapshots.hold(payments, 4).createOrReplaceTempView("payments");
+        Snapshots.hold(spark.sql("SELECT 'C' || id AS currency, id + 1 AS rate FROM range(6)"), 1)
+                .createOrReplaceTempView("rates");
+        Hypercube.expect(spark.sql("SELECT a.id FROM payments a JOIN payments b ON b.src = a.dst"));
+        var sql = """
+                WITH hop AS (SELECT p.*, amount * rate AS usd FROM payments p JOIN rates USING (currency))
+                SELECT a.id, b.id FROM hop a JOIN hop b
+                ON b.src = a.dst AND b.currency = a.currency AND b.usd BETWEEN a.usd * 0.98 AND a.usd""" + seek;
+        expected = Outcome.pairwise(spark, sql);
+        chooseWay(true);
+        var isKilled = new AtomicBoolean();
+        var outcome = survives(sql, estimate -> {
+            if (!isKilled.getAndSet(true)) assertTrue(executors.kill(Collections.min(before)));
+        });
+        var plan = outcome.report().estimate().text();
+        assertTrue(plan.contains("kept as facts"), plan);
+        var events = outcome.report().blocks().get(0).events().toString();
+        assertTrue(events.contains("reduced again"), events + plan);
+    }
+
     @Test
     void betweenTwoQueries() throws Exception {
         Outcome.inABatch(spark, RINGS).assertAnswer(expected);
