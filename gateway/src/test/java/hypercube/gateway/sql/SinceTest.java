@@ -169,6 +169,11 @@ class SinceTest {
                 "SELECT count_if(big) FROM (SELECT boolean(n div 2) big FROM counts)",
                 "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party EXCEPT SELECT src FROM counts WHERE n >= 2)",
                 "SELECT id FROM party WHERE id NOT IN (SELECT id FROM party LEFT JOIN (SELECT * FROM counts WHERE n >= 2) ON id = src WHERE src IS NULL)",
+                "SELECT id FROM party WHERE id NOT IN (SELECT src FROM (FROM counts INTERSECT VALUES (3, 1)))",
+                "SELECT id FROM party WHERE id NOT IN (SELECT src FROM (FROM counts EXCEPT VALUES (3, 2)))",
+                "SELECT id FROM party WHERE id NOT IN (SELECT src % 2 FROM counts GROUP BY 1, n HAVING count(*) >= 2)",
+                "SELECT id FROM party WHERE id NOT IN (SELECT k FROM (SELECT DISTINCT src % 2 k, n FROM counts) GROUP BY k HAVING count(*) >= 2)",
+                "SELECT round(share) FROM (SELECT n / 4 AS share FROM counts)",
                 "SELECT src, sign(count(*) - 1) AS alert FROM pay GROUP BY src",
                 "SELECT src, count(*) div 2 AS alert FROM pay GROUP BY src",
                 "SELECT src, int(n / 2), least(n, 2) FROM counts",
@@ -189,6 +194,24 @@ class SinceTest {
             assertTrue(failure.message().contains("count_if(_version <= 2)"), failure.message());
             assertTrue(failure.message().contains("since(TABLE(name), 2)"), failure.message());
         }
+    }
+
+    /** Every row is new since version 0. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(at) - min(at), (max(at) - min(at)) / count(*), 2 * (max(at) - min(at)) FROM timed",
+                "SELECT max(at) + INTERVAL 1 HOUR, max(at) - INTERVAL 1 DAY, max(at) - INTERVAL 1 MONTH FROM timed",
+                "SELECT max(d) - min(d), max(d) + 1, max(d) - 1, max(d) + INTERVAL 1 MONTH FROM (SELECT date(at) d FROM timed)",
+                "SELECT nvl(sum(day), 0), ifnull(sum(day), 0), +count(*), sum(day) / nullif(sum(day * 1.5), 0.0) FROM pay",
+                "SELECT src FROM pay GROUP BY src ORDER BY round(avg(day), 1) DESC, src LIMIT 2",
+                "SELECT round(usual, 1) FROM (SELECT avg(day) usual FROM pay)",
+                "SELECT day FROM pay WHERE src NOT IN (SELECT src FROM pay GROUP BY src HAVING max(day * 1.5) > 7.125) ORDER BY 1"
+            })
+    void allowsWhatIsNoThresholdForOldTuples(String sql) {
+        assertEquals(
+                session.sql(sql).collectAsList(),
+                session.sql("SINCE VERSION 0 " + sql).collectAsList());
     }
 
     @Test

@@ -5,7 +5,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction, Count, CountIf, Max}
 import org.apache.spark.sql.catalyst.plans.{FullOuter, LeftAnti, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.types.DoubleType
+import org.apache.spark.sql.types.{DoubleType, NumericType}
 
 /**
  * Refuses a query in which a condition tests an aggregate. Under `since` an aggregate
@@ -38,11 +38,12 @@ private final class AggregateTests(version: Long) {
       step match {
         case Filter(condition, _) if isExclusion && below.meetOnlyThresholdsIn(condition) => below
         case Join(_, _, LeftAnti, Some(condition), _) if !isExclusion && below.meetOnlyThresholdsIn(condition) => below
+        case _: SetOperation if step.children.exists(_.output.exists(below.feed)) => refuse()
         case _: Union =>
           val branches = step.children.zip(inputs).map { case (branch, own) => branch.output.map(own.feed) }
           below.inPlaces(step.output, branches)
         case expand: Expand => below.inPlaces(expand.output, expand.projections.map(_.map(below.feed)))
-        case _: Project | _: Aggregate | _: Window | _: Sort | _: Deduplicate | _: RepartitionOperation |
+        case _: Project | _: Aggregate | _: Window | _: Sort | _: Distinct | _: Deduplicate | _: RepartitionOperation |
             _: RebalancePartitions =>
           if (!step.expressions.forall(below.areOnlyShownBy)) refuse()
           below.after(step)
@@ -82,9 +83,17 @@ private object AggregateTests {
   private object NonZero {
     def unapply(divisor: Expression): Option[Expression] = divisor match {
       case cast: Cast if widens(cast) => unapply(cast.child)
-      case NullIf(value, IntegerLiteral(0), _) => Some(value)
+      case NullIf(value, zero @ Literal(_, _: NumericType), _) if Cast(zero, DoubleType).eval() == 0.0 => Some(value)
       case _ => None
     }
+  }
+
+  /** What Spark makes of `+`, `-`, `*` and `/` when an operand is a time or an interval. */
+  private def isArithmeticOfTimes(value: Expression): Boolean = value match {
+    case _: SubtractTimestamps | _: SubtractDates | _: DatetimeSub | _: DateAdd | _: DateSub => true
+    case _: TimestampAddInterval | _: TimestampAddYMInterval | _: DateAddInterval | _: DateAddYMInterval => true
+    case _: MultiplyDTInterval | _: MultiplyYMInterval | _: DivideDTInterval | _: DivideYMInterval => true
+    case _ => false
   }
 
   /**
@@ -92,10 +101,16 @@ private object AggregateTests {
    *
    * @param columns those whose values depend on an aggregate
    * @param rising those of them that a new row can only make greater
+   * @param bare those of them that are an aggregate itself, and no calculation with one
+   * @param areKeys whether rows were grouped by one of them, so that a new row can merge two groups or shrink one
    */
-  private final case class Aggregates(columns: Set[ExprId] = Set.empty, rising: Set[ExprId] = Set.empty) {
+  private final case class Aggregates(
+      columns: Set[ExprId] = Set.empty,
+      rising: Set[ExprId] = Set.empty,
+      bare: Set[ExprId] = Set.empty,
+      areKeys: Boolean = false) {
     def ++(other: Aggregates): Aggregates =
-      Aggregates(columns ++ other.columns, rising ++ other.rising)
+      Aggregates(columns ++ other.columns, rising ++ other.rising, bare ++ other.bare, areKeys || other.areKeys)
 
     def feed(value: Expression): Boolean = value.exists {
       case column: Attribute => columns(column.exprId)
@@ -114,11 +129,24 @@ private object AggregateTests {
       case _: CountIf => false
       case total: AggregateExpression => !total.filter.exists(feed)
       case cast: Cast => widens(cast)
-      case Round(_: AggregateExpression, IntegerLiteral(places), _) => places >= 0
+      case Round(total, IntegerLiteral(places), _) => isBare(total) && places >= 0
       case part: ExtractValue => !part.children.tail.exists(feed)
-      case _: Add | _: Subtract | _: Multiply | _: Divide | _: TryDivide | _: UnaryMinus | _: Coalesce => true
+      case _: Add | _: Subtract | _: Multiply | _: Divide | _: TryDivide | _: UnaryMinus | _: UnaryPositive => true
+      case _: Coalesce | _: Nvl => true
       case _: AggregateFunction | _: WindowExpression | _: WindowFunction | _: WindowSpecDefinition => true
       case _: Alias | _: SortOrder | _: CreateNamedStruct | _: CreateArray => true
+      case _ => isArithmeticOfTimes(value)
+    }
+
+    private def isBare(value: Expression): Boolean = value match {
+      case Alias(named, _) => isBare(named)
+      case column: Attribute => bare(column.exprId)
+      case _ => value.isInstanceOf[AggregateExpression]
+    }
+
+    private def areKeysOf(step: LogicalPlan): Boolean = step match {
+      case groups: Aggregate => groups.groupingExpressions.exists(feed)
+      case _: Distinct | _: Deduplicate => step.output.exists(feed)
       case _ => false
     }
 
@@ -127,15 +155,18 @@ private object AggregateTests {
       // A session's bounds are aggregates too, though they are written as a key.
       def isSession(value: Expression) =
         step.isInstanceOf[Aggregate] && value.references.exists(_.metadata.contains(SessionWindow.marker))
-      Aggregates(
-        columns ++ named.filter(value => feed(value) || isSession(value)).map(_.exprId),
-        rising ++ named.filter(rises).map(_.exprId))
+      val grouped = copy(areKeys = areKeys || areKeysOf(step))
+      grouped.copy(
+        columns = columns ++ named.filter(value => feed(value) || isSession(value)).map(_.exprId),
+        rising = rising ++ named.filter(grouped.rises).map(_.exprId),
+        bare = bare ++ named.filter(isBare).map(_.exprId)
+      )
     }
 
     /** For a step whose columns take their values, by position, from any of several branches. */
     def inPlaces(output: Seq[Attribute], branches: Seq[Seq[Boolean]]): Aggregates = {
       val fed = output.indices.filter(place => branches.exists(_(place))).map(output(_).exprId)
-      copy(columns = columns ++ fed, rising = rising -- fed)
+      copy(columns = columns ++ fed, rising = rising -- fed, bare = bare -- fed)
     }
 
     /** A group that is ruled out for having passed a threshold stays so, and so lets no old tuple through. */
@@ -147,10 +178,12 @@ private object AggregateTests {
 
     private def rises(value: Expression): Boolean = value match {
       case Alias(named, _) => rises(named)
+      case cast @ Cast(number, _: NumericType, _, _) if number.dataType.isInstanceOf[NumericType] =>
+        widens(cast) && rises(number)
       case column: Attribute => rising(column.exprId)
       case total: AggregateExpression =>
         total.aggregateFunction match {
-          case _: Count | _: Max => !total.children.exists(feed)
+          case _: Count | _: Max => !areKeys && !total.children.exists(feed)
           case _ => false
         }
       case _ => false
