@@ -52,6 +52,7 @@ public final class NightArchives {
 
     private static final String INDEX = ARCHIVES + ".index";
     private static final Pattern NIGHT = Pattern.compile(FOLDER + "/\\w[\\w.-]*/\\w[\\w.-]*@[0-9]+");
+    private static final Pattern LEFT_OUT = Pattern.compile("\\.owner(-[0-9a-f-]{36})?|(.*/)?\\.[^/]+\\.drafts");
     private static final int NIGHTS_AT_ONCE = 8;
     private static final int BUFFER_BYTES = 1 << 20;
 
@@ -159,7 +160,7 @@ public final class NightArchives {
             String name = entry.getPath().getName();
             if (entry.isFile() && !name.startsWith(".")) {
                 files.add(prefix + name);
-            } else if (entry.isDirectory() && !name.matches("\\.owner(-.*)?|\\..+\\.drafts")) {
+            } else if (entry.isDirectory() && !LEFT_OUT.matcher(prefix + name).matches()) {
                 files.addAll(filesBelow(system, entry.getPath(), prefix + name + "/"));
             }
         }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.Optional;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 
 /**
  * A night whose folder the store keeps. A name may be used again once its night has expired, but a folder never is.
@@ -25,10 +26,24 @@ public record NamedNight(String owner, String name, long begunEpochMillis, Path 
 
     /** Empty unless the query's result has been published. */
     public Optional<KeptResult> resultOf(String query) throws IOException {
-        var result = new Path(folder + "/" + query);
-        return ResultPlaces.canHoldResult(query) && GatewayFiles.exists(new Path(result, NightFolder.REPORT))
-                ? Optional.of(KeptResult.at(result, query, name, readerOf(query)))
+        return hasResultOf(query)
+                ? Optional.of(KeptResult.at(new Path(folder + "/" + query), query, name, readerOf(query)))
                 : Optional.empty();
+    }
+
+    /** Any text may be given. HDFS fails a question about a name that it cannot hold, or that leads through a file. */
+    boolean hasResultOf(String query) throws IOException {
+        try {
+            return ResultPlaces.canHoldResult(query)
+                    && GatewayFiles.exists(new Path(folder + "/" + query + "/" + NightFolder.REPORT));
+        } catch (IllegalArgumentException noValidName) {
+            return false;
+        } catch (AccessControlException refused) {
+            if (refused.getMessage().contains("(is not a directory)")) {
+                return false;
+            }
+            throw refused;
+        }
     }
 
     /** Empty if the night never got as far as choosing its version. */

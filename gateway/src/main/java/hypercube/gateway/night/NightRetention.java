@@ -1,15 +1,16 @@
 package hypercube.gateway.night;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The rule by which one owner's named nights expire. A night stays while it is among the last few, or young, or running. It
@@ -27,27 +28,46 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
 
     /** @param nights the latest first */
     public List<NamedNight> due(List<NamedNight> nights, Instant now) throws IOException {
-        var due = new ArrayList<NamedNight>();
+        var recent = new BitSet();
         Set<String> current = new HashSet<>();
-        Multiset<String> results = HashMultiset.create();
+        Map<String, BitSet> completeIn = new HashMap<>();
         int counted = 0;
-        for (NamedNight night : nights) {
-            Optional<BatchSummary> log = night.log();
-            List<BatchQueryRecord> queries = log.map(BatchSummary::queries).orElse(List.of());
-            List<String> complete = queries.stream()
-                    .filter(query -> query.status() == BatchQueryRecord.Status.COMPLETE)
-                    .map(BatchQueryRecord::name)
-                    .toList();
-            if (counted < keepLast || isYoung(night, now) || isRunning(log, now)) {
-                queries.forEach(query -> current.add(query.name()));
-            } else if (complete.stream()
-                    .noneMatch(query -> current.contains(query) && results.count(query) < COMPARED_RESULTS)) {
-                due.add(night);
+        for (int place = 0; place < nights.size(); place++) {
+            Optional<BatchSummary> log = nights.get(place).log();
+            recent.set(place, counted < keepLast || isYoung(nights.get(place), now) || isRunning(log, now));
+            for (BatchQueryRecord query : log.map(BatchSummary::queries).orElse(List.of())) {
+                completeIn
+                        .computeIfAbsent(query.name(), first -> new BitSet())
+                        .set(place, query.status() == BatchQueryRecord.Status.COMPLETE);
+                if (recent.get(place)) {
+                    current.add(query.name());
+                }
             }
-            results.addAll(complete);
             counted += log.isPresent() ? 1 : 0;
         }
-        return due;
+        var kept = (BitSet) recent.clone();
+        for (Map.Entry<String, BitSet> query : completeIn.entrySet()) {
+            BitSet compared = latestResults(nights, query.getKey(), query.getValue());
+            if (current.contains(query.getKey()) || compared.intersects(recent)) {
+                kept.or(compared);
+            }
+        }
+        return IntStream.range(0, nights.size())
+                .filter(place -> !kept.get(place))
+                .mapToObj(nights::get)
+                .toList();
+    }
+
+    /**
+     * The places of the nights that a comparison would read. A log only saves looking: a night that was resumed without the
+     * query, or with another text of it, still has its result.
+     */
+    private static BitSet latestResults(List<NamedNight> nights, String query, BitSet logged) throws IOException {
+        var found = new BitSet();
+        for (int place = 0; place < nights.size() && found.cardinality() < COMPARED_RESULTS; place++) {
+            found.set(place, logged.get(place) || nights.get(place).hasResultOf(query));
+        }
+        return found;
     }
 
     private boolean isYoung(NamedNight night, Instant now) {

@@ -205,6 +205,17 @@ class ResultsTest {
     }
 
     @Test
+    void expiryCountsTheResultsThatAResumedNightHasLeftOutOrRefused() {
+        for (int day = 1; day <= 4; day++) {
+            night("n" + day, Map.of("left", "SELECT %d k".formatted(day / 3), "changed", "SELECT 1 k"));
+        }
+        night("n3", Map.of("changed", "SELECT 2 k"));
+        night("n4", Map.of("changed", "SELECT 1 k"));
+        assertEquals("n1,admin n2,admin", rows("CALL expire_nights(keep => 1)"));
+        assertEquals("1,continuing", rows("FROM result_changes('left')"));
+    }
+
+    @Test
     void nightsThatBeginTogetherShareOneFolder() throws IOException {
         var nights = new NamedNights(
                 new org.apache.hadoop.fs.Path(home.resolve("race").toUri()));
@@ -273,7 +284,7 @@ class ResultsTest {
     void aBackupHasTheNightsThatHaveNotExpired(@TempDir Path folder) throws IOException {
         night("dropped", Map.of("q", "SELECT 0"));
         session.sql("CALL drop_night('dropped')");
-        night("kept", Map.of("_a b/.q", "SELECT 1"));
+        night("kept", Map.of("_a b/.q", "SELECT 1", "a/.owner", "SELECT 2", ".owner-a/q", "SELECT 3"));
         Path night = foldersOfNights().get(1);
         session.sql("CALL backup(:out)", Map.of("out", folder + "/backup"));
         var backup = Backup.at(folder + "/backup", new Configuration());
@@ -283,7 +294,12 @@ class ResultsTest {
         assertEquals(
                 List.of(night.getFileName().toString()),
                 List.of(restored.toFile().list()));
-        for (String file : List.of("night.json", "_a b/.q/_report.json", "_a b/.q/part-00000.parquet")) {
+        for (String file : List.of(
+                "night.json",
+                "_a b/.q/_report.json",
+                "_a b/.q/part-00000.parquet",
+                "a/.owner/_report.json",
+                ".owner-a/q/_report.json")) {
             assertEquals(
                     -1,
                     Files.mismatch(
