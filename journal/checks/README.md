@@ -27,6 +27,7 @@ How the promises were tested, and what each check found.
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Lanes, double losses and crowds](lanes-and-crowds.md)
 - [The last check](last-check.md)
+- [Trying to break named nights, thresholds under `since` and second listings](named-nights-and-thresholds.md)
 - [Where the documents promised less than the brief](limits-against-the-brief.md)
 - [Trying to break resumed nights, pins, `since` and loads](resumed-nights-and-loads.md)
 - [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
