@@ -60,8 +60,35 @@ class RoundingTest {
         for (int share = 5; share <= 18; share++) {
             int fewest = (share * share * share + 2) / 3;
             assertEquals(share, copies(fewest));
-            assertTrue(copies(fewest - 1) <= (share - 1) * 4.0 / 3);
         }
+    }
+
+    /** With one worker too few, the next smaller share is taken as it is, or a packing that pays for its further rows. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 4.67",
+        "6, 5.84",
+        "7, 6.86",
+        "8, 7.95",
+        "9, 8.74",
+        "10, 9.91",
+        "11, 11.4",
+        "12, 12.05",
+        "13, 12.91",
+        "14, 13.71",
+        "15, 14",
+        "16, 16.23",
+        "17, 17.04",
+        "18, 17"
+    })
+    void aShareThatJustDoesNotFitCostsLittle(int share, double mostCopies) {
+        int workers = (share * share * share + 2) / 3 - 1;
+        var plan = SizeOnlyPlanner.of("t(a,b) t(b,c) t(c,a)", Map.of("t", 6e9), workers)
+                .fields();
+        double copies = (long) plan.get("estimated_rows") / 6e9;
+        double saved = 3 * 6e9 / (share - 1) / (share - 1) - (long) plan.get("estimated_worker_rows_max");
+        assertTrue(copies <= mostCopies, plan::toString);
+        assertTrue(copies == share - 1 ? Math.abs(saved) <= 1 : saved > 1, plan::toString);
     }
 
     /** A fold copies each row as often as its share says. */
