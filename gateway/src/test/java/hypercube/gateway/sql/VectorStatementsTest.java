@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement over the store's tables gets a night's operators, although it has no block and there is no layout. */
 @Tag("slow")
@@ -74,6 +76,20 @@ class VectorStatementsTest {
         engine.sql("DELETE FROM pay WHERE (id, account) NOT IN (SELECT nullif(id + 4, 9), account FROM pay)");
         assertAPipelineRan("NestedLoopJoin");
         assertEquals(997, engine.table("pay").count());
+    }
+
+    /** The generator gives the join rows, which a pipeline would gather from several files. */
+    @ParameterizedTest
+    @ValueSource(strings = {"LEFT JOIN", "JOIN", "ANTI JOIN"})
+    void aRowAboveAJoinStillKnowsItsFile(String join) {
+        String rows = "(SELECT id, explode(array(account)) AS account FROM pay)";
+        var joined = engine.sql(
+                "SELECT id, input_file_name() FROM %s %s (VALUES (0, 1), (7, 9)) v(low, high)".formatted(rows, join)
+                        + " ON account BETWEEN low AND high");
+        var files = engine.sql("SELECT id, input_file_name() FROM pay").collectAsList();
+        var named = joined.collectAsList();
+        assertEquals(join.startsWith("LEFT") ? 1000 : 500, named.size());
+        assertTrue(files.containsAll(named), () -> named.get(0) + " is not like " + files.get(0));
     }
 
     private static void assertAPipelineRan(String operator) throws TimeoutException {

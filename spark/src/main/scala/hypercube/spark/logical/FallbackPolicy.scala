@@ -85,7 +85,7 @@ object FallbackPolicy {
         "Spark has given two inputs the same columns"
     }
 
-  private def asksForItsFile(expression: Expression): Boolean = expression match {
+  private[spark] def asksForItsFile(expression: Expression): Boolean = expression match {
     case _: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength => true
     case _ => false
   }

@@ -4,6 +4,7 @@ import hypercube.spark.exec.BlockExec
 import hypercube.spark.exec.vector.grouping.GroupingTranslator
 import hypercube.spark.exec.vector.joining.PlacedJoinExec
 import hypercube.spark.layout.ShardPartitioning
+import hypercube.spark.logical.FallbackPolicy
 import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
 import hypercube.spark.runtime.columnar.BatchSourceExec
 import org.apache.spark.sql.catalyst.expressions.SortOrder
@@ -39,6 +40,9 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
     case _ if isSource(plan) && HypercubeSettings.areVectorsEnabled(conf) => Marked(markBelowSource(plan), None)
     case exchange: ShuffleExchangeExec => markExchange(exchange)
     case _ if !HypercubeSettings.areVectorsEnabled(conf) => leftToSpark(plan, "vector operators are turned off")
+    case _ if plan.expressions.exists(_.exists(FallbackPolicy.asksForItsFile)) =>
+      if (appliesTo(plan)) report(Some(s"${plan.nodeName}: $AsksForItsFile"))
+      Marked(inStepWithScans(plan), Some(AsksForItsFile))
     case _: ColumnarToRowExec if areBatchesWanted => Marked(plan, None)
     case top: TakeOrderedAndProjectExec if !SortOrder.orderingSatisfies(top.child.outputOrdering, top.sortOrder) =>
       val thinned = mark(PartitionTopExec(top.sortOrder, top.limit, top.child), areBatchesWanted = false)
@@ -55,6 +59,14 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
 
   private def leftToSpark(plan: SparkPlan, reason: String): Marked =
     Marked(plan.mapChildren(mark(_, areBatchesWanted = false).under(Some(plan))), Some(reason))
+
+  /** Leaves the rest of the stage to Spark too. A pipeline reads ahead, so the task would be at a later file, or at none. */
+  private def inStepWithScans(plan: SparkPlan): SparkPlan = plan.mapChildren {
+    case rows @ (_: Exchange | _: PlacedJoinExec | _: VectorPipelineExec) =>
+      mark(rows, areBatchesWanted = false).under(Some(plan))
+    case rows if isSource(rows) => mark(rows, areBatchesWanted = false).under(Some(plan))
+    case rows => inStepWithScans(rows)
+  }
 
   private def markBelowSource(source: SparkPlan): SparkPlan = source match {
     case _: AQEShuffleReadExec => source
@@ -97,6 +109,7 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
 }
 
 private object PlanVectorPipelines {
+  private val AsksForItsFile: String = "input_file_name and its like must be computed while their row is read"
 
   /** Whether executing the plan gives batches. */
   def isSource(plan: SparkPlan): Boolean = plan match {
