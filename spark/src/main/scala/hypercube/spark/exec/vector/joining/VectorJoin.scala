@@ -8,6 +8,8 @@ import hypercube.spark.exec.vector.grouping.OperatorChain
 import hypercube.spark.logical.{FlattenedJoins, LaterTest}
 import hypercube.spark.runtime.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions.{And, Attribute, Expression, LambdaFunction, NonSQLExpression}
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
+import org.apache.spark.sql.types.ObjectType
 
 /** A join as it is sent to the tasks, with the projections that compute its keys and put its columns in Spark's order. */
 private final case class VectorJoin(
@@ -24,10 +26,7 @@ private final case class VectorJoin(
     if (later.isEmpty) Some(whole) else now.reduceOption(And)
   }
 
-  /** Binding an expression to its columns copies all of it but its leaves, and the leaves of these have state. */
-  private val canBeCopied: Boolean = !condition.exists(_.exists { part =>
-    part.stateful || part.isInstanceOf[LambdaFunction] || part.isInstanceOf[NonSQLExpression]
-  })
+  private val canBeCopied: Boolean = condition.forall(VectorJoin.isCopiedByBinding)
 
   val hashJoin: HashJoin = new HashJoin(
     kind,
@@ -64,5 +63,17 @@ private final case class VectorJoin(
       test.map(created(_, pairColumns)).orNull,
       band.create(created).asJava,
       if (canBeCopied) () => pairCondition(partition, context) else null)
+  }
+}
+
+private object VectorJoin {
+
+  /**
+   * Whether threads share no state if each binds the condition to its columns. That copies every call above a column, and no
+   * leaf. A static call, such as the one within an edit distance, has only its own state, unless it is given an object.
+   */
+  def isCopiedByBinding(condition: Expression): Boolean = !condition.exists {
+    case call: StaticInvoke => call.references.isEmpty || call.children.exists(_.dataType.isInstanceOf[ObjectType])
+    case part => part.stateful || part.isInstanceOf[LambdaFunction] || part.isInstanceOf[NonSQLExpression]
   }
 }
