@@ -33,3 +33,4 @@ How the promises were tested, and what each check found.
 - [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [A check of the new writes, splits and clients](writes-and-clients.md)
+- [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
