@@ -4,7 +4,10 @@ import java.io.Serializable;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
-/** One word for each row. A value too wide for a word lies in the heap, and its word says where. A null's word is 0. */
+/**
+ * One word for each row. A value too wide for a word lies in the heap, and its word says where. A null's word is 0, but
+ * beside a heap only its length need be, so it may have the same word as an empty string.
+ */
 public final class WordColumn implements Serializable {
     private static final long serialVersionUID = 1;
     private static final long NULL_DIGEST = 0xD6E8FEB86659FD93L;

@@ -44,7 +44,8 @@ public final class KeyChanges {
         }
         long[] words = values.words();
         for (int row = 1; row < changes.length; row++) {
-            if (changes[row] == 0 && (words[row] != words[row - 1] || words[row] == 0)) {
+            // A null and an empty string may have the same word.
+            if (changes[row] == 0 && (words[row] != words[row - 1] || (int) words[row] == 0)) {
                 changes[row] = ValueOrder.equal(kind, values, row - 1, values, row) ? 0 : 1;
             }
         }

@@ -75,7 +75,7 @@ public final class RowSorter {
         }
     }
 
-    /** If so, they have one value, and no string need be read. */
+    /** If so, they have one value, and no string need be read. A null may have the word of a 0 or an empty string. */
     private boolean haveOneWord(WordColumn column, int from, int to) {
         long[] values = column.words();
         long first = values[order[from]];
@@ -84,7 +84,7 @@ public final class RowSorter {
             end++;
         }
         countWork(end - from);
-        return end == to && (first != 0 || column.nulls() == null);
+        return end == to && ((int) first != 0 || column.nulls() == null);
     }
 
     private boolean haveSameBytes(WordColumn column, int from, int to) {
