@@ -24,6 +24,7 @@ How the promises were tested, and what each check found.
 - [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)
 - [Testing the join from outside](fuzzing.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)
+- [Looking for wrong answers in facts, seeks and the standing layout](facts-and-the-standing-layout.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Lanes, double losses and crowds](lanes-and-crowds.md)
 - [The last check](last-check.md)
