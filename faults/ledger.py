@@ -46,6 +46,11 @@ OTHER_PATHS = {
 }
 
 
+def settings(machines: int) -> list[str]:
+    """The driver's commands are no part of `network_bytes`. The kernel could not tell them from the rest on a peer port."""
+    return [f"spark.hypercube.directCommands = {machines}"]
+
+
 def measure(cluster, spark, victim=None, after_bytes=0):
     """Runs one query on the idle cluster. Returns its report, the bytes on the wire, and those before its estimate."""
     executors = cluster.executors(victim) if victim else []

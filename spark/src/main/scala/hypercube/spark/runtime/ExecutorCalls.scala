@@ -13,8 +13,9 @@ import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint, RpcEndpoints}
 
 /** Carries the driver's commands to executors. One that is for several goes down their tree, by a [[TreeCaller]]. */
 private final class ExecutorCalls(env: SparkEnv, rpc: RpcEndpoints.Driver, peers: PeerDirectory) {
+  private val mostDirect: Int = env.conf.getInt(ExecutorCalls.DirectCommandsSetting, TreeCaller.FEWEST_IN_TREE - 1)
   private val tree: TreeCaller =
-    new TreeCaller(() => members.asJava, PeerEndpoint.grid(env.conf, _), ExecutorCalls.timer)
+    new TreeCaller(() => relays.asJava, PeerEndpoint.grid(env.conf, _), ExecutorCalls.timer)
   private val unanswered: ConcurrentHashMap[Future[_], String] = new ConcurrentHashMap
 
   /** @param parts by executor, what it alone gets */
@@ -36,12 +37,18 @@ private final class ExecutorCalls(env: SparkEnv, rpc: RpcEndpoints.Driver, peers
   /** Whether any of the executors has yet to answer a command. */
   def awaits(executors: Set[String]): Boolean = unanswered.values.asScala.exists(executors)
 
+  private def relays: Seq[Callee] = Some(members).filter(_.size > mostDirect).getOrElse(Nil)
+
   private def members: Seq[Callee] = peers.known.flatMap { case (executor, address) =>
     rpc.callee(executor).tapEach(callee => address.foreach(own => callee.listensAt(ExecutorCalls.write(own))))
   }
 }
 
 private object ExecutorCalls {
+
+  /** Up to so many executors, each gets its commands from the driver itself, and none crosses a peer port. */
+  private val DirectCommandsSetting: String = "spark.hypercube.directCommands"
+
   private val threads: ScheduledThreadPoolExecutor =
     new ScheduledThreadPoolExecutor(1, BasicThreadFactory.builder.namingPattern("hypercube-calls").daemon(true).build)
   threads.setRemoveOnCancelPolicy(true)
