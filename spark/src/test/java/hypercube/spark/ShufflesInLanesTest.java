@@ -5,14 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.spark.runtime.DriverRuntime;
+import hypercube.spark.runtime.wide.LaneFetches;
 import hypercube.spark.runtime.wide.Lanes;
 import hypercube.spark.runtime.wide.WideJobs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,6 +26,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
+import scala.collection.immutable.Seq;
 
 /** Lanes write and read the shuffles of a query over a layout, and Spark makes up for what they lose. */
 @Tag("slow")
@@ -101,6 +108,55 @@ class ShufflesInLanesTest {
     @Test
     void aWriterIsLost() throws Exception {
         survivesACrashIn(TOTALS.formatted("tripwire(own)", "total"));
+    }
+
+    @Test
+    void aWriterIsLostAfterItsAnswerAndBeforeTheOutputsAreRegistered() throws Exception {
+        var gate = new Tripwire(signals, Lanes.class, Tripwire.Effect.WAIT).defineIn(spark);
+        long lanes = finishedLanes();
+        var query = CompletableFuture.supplyAsync(
+                () -> inLanes(TOTALS.formatted("if(src = 1, tripwire(own), own)", "total")),
+                work -> new Thread(work).start());
+        try {
+            Eventually.holds("one writer waits", () -> gate.wasReached() && finishedLanes() > lanes);
+            var answered = new TreeSet<String>();
+            Eventually.holds("another has answered", () -> {
+                executors.ids().stream().filter(id -> !runtime().awaits(id)).forEach(answered::add);
+                return !answered.isEmpty();
+            });
+            assertTrue(executors.kill(answered.first()));
+            Eventually.holds("Spark has lost it", () -> !executors.ids().contains(answered.first()));
+            assertFalse(query.isDone());
+        } finally {
+            gate.release();
+        }
+        query.get().assertAnswer(expected);
+    }
+
+    /** The readers fail by a mistake, which Spark's tasks would report. */
+    @Test
+    void readersThatMayNotFetchAgainFailTheirQueryAndGetNoTask() {
+        var refusal = new CodedException(ErrorCode.SLACK_EXHAUSTED, "Nothing is left");
+        LaneFetches refusing = new LaneFetches() {
+            @Override
+            public void ended(int partition, Option<Object> rows) {}
+
+            @Override
+            public void grantAgain(Seq<Object> partitions) {
+                if (partitions.nonEmpty()) throw refusal;
+            }
+        };
+        var accounts = LaneFetches.find();
+        long tasks = sparkTasks();
+        LaneFetches.find_$eq((properties, work) -> Option.apply(refusing));
+        try {
+            var failure =
+                    assertThrows(Exception.class, () -> inLanes(TOTALS.formatted("own", "total DIV (total - total)")));
+            assertTrue(ExceptionUtils.getThrowableList(failure).contains(refusal), failure::toString);
+            assertEquals(tasks, sparkTasks());
+        } finally {
+            LaneFetches.find_$eq(accounts);
+        }
     }
 
     @Test

@@ -126,6 +126,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   /** Whether any executor is still working on a command, as it does in a pass. */
   def awaitsExecutors: Boolean = calls.awaits(scheduler.executors)
 
+  def awaits(executor: String): Boolean = calls.awaits(Set(executor))
+
   /** The executors that commands reach by the tree. The others are new, or have lately been silent. */
   def executorsInTree: Set[String] = executorMemory.keySet.filter(rpc.callee(_).exists(_.isInTree))
 
