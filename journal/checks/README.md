@@ -32,6 +32,7 @@ How the promises were tested, and what each check found.
 - [Where the documents promised less than the brief](limits-against-the-brief.md)
 - [Trying to break resumed nights, pins, `since` and loads](resumed-nights-and-loads.md)
 - [The steps before an acknowledgement, and what makes each durable](steps-before-an-acknowledgement.md)
+- [The tree, shuffles in lanes and probes, under faults](the-tree-and-shuffles-in-lanes.md)
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [A check of the new writes, splits and clients](writes-and-clients.md)
 - [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
