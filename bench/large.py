@@ -249,7 +249,8 @@ class LargeRun:
             for name in names:
                 Path(queries, name.parent).mkdir(exist_ok=True)
                 Path(queries, f"{name}.sql").write_text(texts[name])
-            night = self.system.start("night", queries, "--out", out, "--version", self.facts["version"], "--pairwise")
+            only_spark = ("--pairwise", "--set", "spark.hypercube.vector=false")
+            night = self.system.start("night", queries, "--out", out, "--version", self.facts["version"], *only_spark)
             try:
                 night.communicate(timeout=limit_seconds - SECONDS_TO_FETCH)
             except subprocess.TimeoutExpired:

@@ -206,7 +206,7 @@ One computer has the memory for three or four such workers, which share their co
 | The most that a query shuffled, over its estimate | 1.0 | 1.0 | 1.34 |
 
 No query failed or ran twice. The first build was the second with the one changed class put back. The two varied nights have one digest of all rows, and their samples were not checked.
-Of 30 whole securities answers, Spark's own operators finished 19 within their time, and all 19 are equal.
+Of 30 whole securities answers, Spark's own joins finished 19 within their time, and all 19 are equal. We learnt later that such a night kept our vector operators above those joins; the recheck now turns them off.
 
 **Security and the securities night hold:** no worker had under 4.6 GB of memory or 18 GB of scratch free, and the lost shards were back after 12 s. **But that night is 6.5 times too dear** for the 30 ns that a full night allows.
 One chain query ran alone for the last 45 s, on under 5 cores. [The other question's answer](../decisions/long-reductions.md#it-gained-nothing-and-was-taken-out) is no.
@@ -219,3 +219,35 @@ The appends passed with every machine idle. The monitors now count one device, a
 **Questions.** Do wide jobs and probes behave as their model says? It says that a securities query's tasks, and the gateway's CPU time for it, grow little with the executors, and that a row and query cost the executors what they do on few machines.
 Local executors share their cores and have no round trip, and their data must be magnified, which shows the routes but not the memory or the scratch space. Four times the eight machines above show a growth, if there is one.
 And does a night over 768 million transfers go on, with right answers, when its active gateway loses power? That has been tried only on tiny data.
+
+| `8f0fe050`, cold, secure, 768 million rows | Securities | Varied |
+|---|--:|--:|
+| Queries | 200 | 2,000 |
+| Power cut | A worker, at 180 s | The active gateway, at 198 s |
+| The night, s | 301 | 386 |
+| The append; the first result, s from the append's start | 27; 117 | 19; 70 |
+| Executors busy | 35% | 45% |
+| Sent, GB | 279 | 259 |
+| The most that a query shuffled, over its estimate | 1.29 | 1.03 |
+| Answers | 32 whole ones equal DuckDB's | The digest of all rows is that of the checked run |
+
+No query failed. DuckDB read the generated files on one more machine, and ran out of memory on one further query. The varied night ran 104 queries again after the takeover, and its own sample was not checked.
+
+**Wide jobs do not yet behave as their model says.** The same 200 securities queries, each time with a worker's loss:
+
+| For a query | 8 machines, `e9f2ee29` | 32 machines, `8f0fe050` | Allowed at full size |
+|---|--:|--:|--:|
+| Spark's tasks | 42 | 77 | 100 |
+| The gateway's CPU time, s | 1.57 | 2.09 | 0.8 |
+| The executors' CPU time for a row, ns | 196 | 160 | 30 |
+
+The builds differ: only the second has shuffles in lanes, the tree, facts and probes. All figures include the cold start and the layout, which 200 queries spread thinly. Magnified local nights without a fault take 5 tasks a query,
+and we do not know which of the 77 are grids', scans of files, or the loss's. At 250 machines there would be more, so **the securities night is not ready for the full size,** and its executors' CPU time alone would take 960 s there.
+The chain query that had ended last on 8 machines did so again, 48 s after all others. It moves 3.3 billion rows outside its joins, and its bound is the cap, as are three others'.
+
+**A takeover holds, and costs about a minute.** No result came for about 50 s. The standby led after 6 s, and its layout, of 20 s, stood 42 s after the cut. All covering queries and both triangles began again.
+The same night took 326 s at `fe2dfc7f`, without security and with a worker's loss. So this run shows no gain for the varied night. The plain triangle took 35 s on 22 cells of 32 machines, against 24.5 then; we do not know why.
+
+In both nights the workers were under half busy until the first result. Two of the varied night's moves of shards took 16 and 23 s.
+
+The build had two wrong answers that were found meanwhile, in a left join's fact and in NULL beside an empty string as a key. Neither showed in the answers that were compared.
