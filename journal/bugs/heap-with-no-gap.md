@@ -21,7 +21,7 @@ These are single runs of that night on 32 quiet cores, stopped at 290 s, and the
 | G1, regions of 32 MiB | 0 | 380 | 822 | 182 | 0.8 | 96 |
 | **Parallel** | 0 | 365 | 862 | 215 | 0.9 | |
 
-Larger regions only make the failure rarer, since arrays of 16 MiB still never move, and they do not suit small heaps.
+The night has since run to its end twice, and lost no executor. Larger regions only make the failure rarer, since arrays of 16 MiB still never move, and they do not suit small heaps.
 
 **Test.** `ExecutorCollectorTest`, whose program fails under G1.
 

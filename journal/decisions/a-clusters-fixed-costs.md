@@ -30,3 +30,26 @@ Every figure here is a single run of `72245db3` on 32 quiet cores, with async-pr
 
 The flags save 60 s of each executor's cold start, and then cost it a tenth of its speed. An executor has 2,400 s of work in a full-size night, so **they were not kept.** The gateway's gain is all in its compilers,
 and its planning threads took 124 s where they had taken 110. It lives for weeks, so it did not get them either.
+
+## Smaller changes
+
+| Change | Securities, one run each | Kept |
+|---|---|---|
+| Scans that are planned together verify a copied file once | 127.0 s and 2,967 of CPU before, 110.7 and 2,825 after. The host delayed the first run more, and the wait below varies by as much, so **no gain is shown** | Yes, since it only drops repeated calls |
+| [The parallel collector](../bugs/heap-with-no-gap.md) | The collector takes 111 s where G1 took 31 to 37, or 3% more for the night | Yes, since G1 lost an executor |
+| A night of 13 queries over tiny tables beforehand | With the flags above, the first result came after 26.7 s, against 36.5 and 43.7 without | Not built. It took 27 s, and in the race no cluster idles for so long |
+| Parquet's vectored reads, at `0eda29c5` | DataNodes 208 to 100 s, the night 2,848 to 2,591 and 119.1 to 109.3 s. The second run's profiler left HDFS out | Not yet. They must stay off for local files, and no test of damage has run with them |
+
+We suppose that a plain read after a seek asks the DataNode for the rest of its block, and then drops the connection, while a vectored one asks for its range.
+
+## The idle wait before the layout
+
+In every cold run all processes were nearly idle for about 10 to 25 s after the checks. We suspected the journals' syncs behind the copied store's dirty pages, but a `sync` beforehand changed nothing.
+Four dumps of the gateway's threads then showed 11 to 30 of `DataFileVerifier`'s in Hadoop's `Client.getConnection`, while the NameNode had no call. In two of them another was in `ConnectionId.hashCode`.
+
+We infer that this looks up a NameNode's host name under a lock that all calls share, and that the lookup is slow where no name server answers. `HdfsChecksums.total` makes a new client for each file, and so new addresses.
+**That is not confirmed, and not mended.** Try one such client for each store. It concerns stores whose files are copies, as the race's are.
+
+## What is left
+
+The first result still comes after 40 to 48 s, against an aim of 10, and a securities query costs the gateways 0.84 s without magnifying. `bench/run gateway` was not run again.

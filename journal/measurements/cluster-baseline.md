@@ -1,6 +1,6 @@
 # The first races on a cluster
 
-[Performance](../../docs/performance.md#on-a-local-cluster) has the method and the main figures, all of `739290dd`. Three runs of each night were planned for half an hour, and only one of each fitted.
+[Performance](../../docs/performance.md#on-a-local-cluster) has the method and the latest figures. The first sections here are of `739290dd`. Three runs of each night were planned for half an hour, and only one of each fitted.
 That is too few to judge a change by.
 
 ## Securities
@@ -34,3 +34,26 @@ so these two runs' totals include some of that work. The timed parts do not.
 | 6 executors | 232 | 4,788 | 2.8 |
 
 Single queries had 1 to 708 tasks on four executors. The first four had 149, 10, 77 and 433, and without magnifying 2, 1, 1 and 40. So short a warm-up leaves the JIT compiler in the CPU time.
+
+## With wide jobs, facts and probes
+
+These are small races on 32 quiet cores. **Each figure is one run,** and each commit had another virtual machine of the same kind. [The profile](../decisions/a-clusters-fixed-costs.md) is of the first.
+
+| Night | Commit | Wall, s | CPU, s | Executors | Gateways | First result, s | Spark's tasks | DuckDB: wall and CPU, s | Answers checked |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Securities | `72245db3`\* | 127.0 | 2,967 | 2,241 | 422 | 46.9 | 6,068 | | 0 |
+| | `0eda29c5`\* | 119.1 | 2,848 | 2,111 | 423 | 48.5 | 5,608 | | 0 |
+| | `e3aa13aa` | **79.1** | 1,649 | 1,202 | 336 | 43.6 | 3,113 | 24.4, 607 | 200 |
+| Layered | `72245db3`\* | [An executor died](../bugs/heap-with-no-gap.md) | | | | | | | |
+| | `0eda29c5` | 328.6 | 8,290 | 6,761 | 961 | 50.4 | 13,176 | | 25 |
+| | `e3aa13aa` | **151.8** | 3,969 | 3,043 | 724 | 48.4 | 4,911 | | 25 |
+| Unseen | `72245db3` | 126.5 | 3,136 | 2,383 | 418 | 48.7 | 10,239 | 17.8, 484 | 100 |
+| | `e3aa13aa` | **79.0** | 1,926 | 1,526 | 293 | 39.5 | 2,609 | 17.5, 476 | 100 |
+
+\* With a profiler attached. These times also leave out the command's own CPU time.
+
+All checked answers match DuckDB's. The unseen night is still unread: only these totals were printed. `0eda29c5` has facts, the tree and shuffles in lanes, and `e3aa13aa` adds probes on clusters, so those are probably most of the gain.
+DuckDB's 24.4 s is above its earlier 17.3 and 19.9, so the ratio of 3.2 may flatter us.
+
+One change was timed by itself, on securities and with no answer checked. Further keys (`71c469d1` to `2efd3de1`) took the night's CPU time from 2,826 to 2,542 s, and the layout's threads from 643 to 486.
+From the first result to the last took 66.4 and 59.6 s.
