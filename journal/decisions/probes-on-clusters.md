@@ -20,7 +20,10 @@ These were reasoned, and only the last was built. Copies, exchanges and shards t
 
 **The estimate.** Over plain tables it is the charge plus what `ShuffleBound` gives for the block's plan: each copy for every machine of the cluster, the exchange, one read of every survivor on another executor,
 and the third that a loss may need. The query's bound then leaves the block out, and the other rows borrow from the block's budget. The estimate is thus well above a calm run's rows.
-If an input is computed, or the figure is over 16 times the likely rows, the block's estimate is only its charge, and the query's bound has the rest.
+If an input is computed, the block's estimate is only its charge, and the query's bound has the rest. If the figure over plain tables is over 16 times the likely rows, the block gets a grid.
+
+**A fork that came back.** The fault suite found a join of three plain tables that was told a bound: one lookup had been folded into its hop, as a join before the block. So on a cluster, hops are folded only where an input is computed.
+To lift that, the block's estimate must take those lookups in, as that of probes does.
 
 - The bound knows such a block by the identity of its top node. A tag would survive the optimiser, and might end up on a node that has more below it.
 - A plan that runs a second time is another statement, and gets a bound.

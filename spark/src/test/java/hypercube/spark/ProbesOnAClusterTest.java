@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
+import hypercube.spark.fuzz.Snapshots;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
@@ -59,6 +60,20 @@ class ProbesOnAClusterTest {
         assertFalse(report.estimate().isBound(), report.estimate()::text);
         assertTrue(
                 report.shuffledRows() + report.otherRows() <= report.estimate().rows(), report.fields()::toString);
+    }
+
+    @Test
+    void aRingOfTablesWithALookupIsToldNoBoundEither() {
+        spark.conf().set("spark.hypercube.stayRows", 1);
+        Snapshots.define(spark, "days", "SELECT int(id) AS day, id * 2 AS rate FROM range(7)");
+        var sql = """
+                SELECT a.id, d.rate FROM hops a JOIN days d ON d.day = a.day
+                JOIN hops b ON b.src = a.dst JOIN hops c ON c.src = b.dst AND c.dst = a.src AND c.id > d.rate""";
+        var estimate = Outcome.inABatch(spark, sql)
+                .assertAnswer(Outcome.pairwise(spark, sql))
+                .report()
+                .estimate();
+        assertFalse(estimate.scans().isEmpty() || estimate.isBound(), estimate::text);
     }
 
     @ParameterizedTest

@@ -24,7 +24,7 @@ private[spark] final case class ReducedPlan(
 
 private[planner] object ReducedPlan {
 
-  /** A figure that is more than so many times the likely rows must be told as a bound. */
+  /** A figure that is more than so many times the likely rows is no estimate. */
   private val LoosestEstimate = 16
 
   def of(
@@ -89,9 +89,11 @@ private[planner] object ReducedPlan {
       def asProbes = joins
         .filter(_ => ledger.isEmpty && !placement.needsSeveralMachines(open))
         .flatMap(_.asProbes(open, inputs))
-        .tapEach(openAccount(open.block, inputs, _))
-        .headOption
-      lazy val folded = joins.flatMap(_.withHopsJoined(open, inputs)).filter(ledger.isEmpty || !_.mayFailEarly)
+        .filter(tryToOpenAccount(open.block, inputs, _))
+      lazy val folded = joins
+        .filterNot(_ => needsOwnEstimate(inputs))
+        .flatMap(_.withHopsJoined(open, inputs))
+        .filter(ledger.isEmpty || !_.mayFailEarly)
       def multiway = folded.fold(reduced(open, open.block, children, children.indices.map(Seq(_)), ledger)) { own =>
         hasJoinedHops = true
         reduced(open, own.block.block, own.block.children, own.atoms, ledger)
@@ -99,18 +101,28 @@ private[planner] object ReducedPlan {
       asProbes.getOrElse(open.cube.copy(block = multiway)(open.cube.written))
     }
 
-    /** In one process no shard is ever fetched, so the block has only its copies and exchanges, which the query's bound covers. */
-    private def openAccount(block: MultiJoin, inputs: Seq[LogicalPlan], probes: LogicalPlan): Unit = {
+    /** A cluster tells a join of plain tables no bound, and a hop's lookups before the block would need one. */
+    private def needsOwnEstimate(inputs: Seq[LogicalPlan]): Boolean = mayBeLost && inputs.forall { input =>
+      Repeatability.isPlain(input) && input.subqueriesAll.isEmpty &&
+      input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && OpenedPlan.countedRows(leaf).isDefined)
+    }
+
+    /**
+     * In one process no shard is ever fetched, so the block has only its copies and exchanges, which the query's bound covers.
+     *
+     * @return false if the block needs an estimate of its own, and that would be too loose
+     */
+    private def tryToOpenAccount(block: MultiJoin, inputs: Seq[LogicalPlan], probes: LogicalPlan): Boolean = {
       val counted = inputs.map(OpenedPlan.leavesOf(_).flatMap(OpenedPlan.countedRows).sum)
-      def isCounted(input: LogicalPlan) = Repeatability.isPlain(input) && input.subqueriesAll.isEmpty &&
-        input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && OpenedPlan.countedRows(leaf).isDefined)
-      val otherRows = Option
-        .when(mayBeLost && inputs.forall(isCounted))(ShuffleBound.ofProbes(SparkSession.active, probes))
-        .filter(bound => bound.most <= LoosestEstimate * (bound.likely + counted.sum))
-      val lookedUpRows = if (mayBeLost) counted.sum - counted.max else 0
-      val likelyRows = inputs.map(new RowSpread().likelyRows(_).toLong)
-      val progress = survivors.probeIn(block, likelyRows, lookedUpRows, otherRows.map(_.most))
-      if (otherRows.isDefined) estimatedProbes :+= probes -> progress
+      val otherRows = Option.when(needsOwnEstimate(inputs))(ShuffleBound.ofProbes(SparkSession.active, probes))
+      val isTight = otherRows.forall(bound => bound.most <= LoosestEstimate * (bound.likely + counted.sum))
+      if (isTight) {
+        val lookedUpRows = if (mayBeLost) counted.sum - counted.max else 0
+        val likelyRows = inputs.map(new RowSpread().likelyRows(_).toLong)
+        val progress = survivors.probeIn(block, likelyRows, lookedUpRows, otherRows.map(_.most))
+        if (otherRows.isDefined) estimatedProbes :+= probes -> progress
+      }
+      isTight
     }
 
     /** @param atoms for each of the join's, those of the open block that it stands for */
