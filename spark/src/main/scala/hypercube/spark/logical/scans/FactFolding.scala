@@ -64,7 +64,8 @@ private[scans] object FactFolding {
   def withFacts(value: Expression, isOfOneRow: Expression => Boolean): Expression = {
     def isPlainTerm(part: Expression) = !LookedUp.isBareIn(part) && LinearForm.of(part).isDefined
     def restate(part: Expression): Expression = part match {
-      case _: Fact | _: LeafExpression => part
+      // A part of a lambda has no value for a row, since it may read the lambda's arguments.
+      case _: Fact | _: LeafExpression | _: LambdaFunction => part
       case _ if !isOfOneRow(part) => part.mapChildren(restate)
       case _ if isPlainTerm(part) => part
       case _ =>
