@@ -34,6 +34,9 @@ To lift that, the block's estimate must take those lookups in, as that of probes
 
 Reading the code showed a hole that clusters would have inherited. Where all guests are small enough to copy, nobody counts their partners, so the host could be exchanged after a join had multiplied it. Such a host now moves only before its first lookup.
 
+**The fuzzer** demands that a block shuffles its estimate, less a reserve. Probes never do, and first went under its capped excuse for ceilings, which one fuzzer then passed. Now their estimates count as reserve,
+so a query's other blocks are held as before. A query that moves more than its estimate still fails.
+
 ## The other forks
 
 | Fork | Now |

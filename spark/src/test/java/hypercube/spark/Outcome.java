@@ -70,8 +70,11 @@ public record Outcome(Answer answer, QueryReport report) {
         return blocksThatNote("stays where it is");
     }
 
-    public int blocksOfProbes() {
-        return blocksThatNote("There is no grid");
+    public long estimatedRowsOfProbes() {
+        return report.estimate().blocks().stream()
+                .filter(block -> block.notes().stream().anyMatch(note -> note.contains("There is no grid")))
+                .mapToLong(block -> block.rows())
+                .sum();
     }
 
     /** The rows that the blocks shuffled, over their own estimates. */

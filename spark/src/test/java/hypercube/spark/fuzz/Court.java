@@ -96,17 +96,17 @@ record Court(Engines engines) {
 
     /**
      * A copied input is estimated before its filters. So is a single cell's, in which Spark's own joins may leave a scan
-     * unread. That of a block of probes includes its copies and exchanges.
+     * unread.
      */
     private static boolean isCeiling(Outcome outcome) {
         return outcome.stayingBlocks() > 0
-                || outcome.blocksOfProbes() > 0
                 || outcome.singleCells() > 0 && !outcome.fallbacks().isEmpty();
     }
 
     /**
      * If one executor may hold all of a block's rows, 1.5 times the estimate must cover shuffling each of them twice, and
-     * fetching each survivor of a reduction to map it again.
+     * fetching each survivor of a reduction to map it again. A block of probes also reserves its copies and exchanges,
+     * which count as other rows.
      */
     private static double withFullReserve(Outcome outcome) {
         double blocks = outcome.report().blocks().stream()
@@ -115,7 +115,7 @@ record Court(Engines engines) {
         double survivors = outcome.report().estimate().scans().stream()
                 .mapToDouble(scan -> Math.ceil(scan.rows() / 1.5))
                 .sum();
-        return blocks + survivors;
+        return blocks + survivors + outcome.estimatedRowsOfProbes();
     }
 
     /**
