@@ -102,4 +102,6 @@ which takes under 0.4 s. Of 287 counts, 217 then miss 1.15 for the ring of four,
 One pair of runs on a crowded machine, with 6 million transfers and `--workers 41`, gave the same count. The busiest cell had 842,000 rows against 1,138,000, and the command took 149 CPU seconds against 114.
 So a packed fold costs more in all, and pays only if the workers really are separate.
 
+A packed cell that does not fit memory was joined piece by piece, where the coarse one went a region at a time. So a packing is taken only if its cells fit.
+
 Without `--workers`, the planner's model of time decides. It also counts that each point looks at all its tiles' rows, and on 31 and 32 machines it keeps the old fold.

@@ -135,11 +135,14 @@ public final class GridPlanner {
         return all;
     }
 
-    /** The same, with a finer fold if the best one leaves workers idle. A short round would not repay the search. */
+    /**
+     * The same, with a finer fold if the best one leaves workers idle. A short round would not repay the search, and cells
+     * that do not fit are better joined by their regions, of which a packed one has more.
+     */
     private List<ShareAssignment> contendersOnAllWorkers(int cells) {
         List<ShareAssignment> all = contenders(cells);
         if (cells == capacity.nominalWorkers() && (isLong || capacity.workers().isPresent())) {
-            FinerFold.ofFirstFold(all, cells).ifPresent(all::add);
+            FinerFold.ofFirstFold(all, cells).filter(this::fits).ifPresent(all::add);
             all.sort(Comparator.comparingDouble(this::cost));
         }
         return all;
