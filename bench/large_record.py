@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import phases
 import usage
 import whole_answers
 
@@ -134,6 +135,8 @@ class LargeRecord:
     def _add_usage(self, folder: Path) -> None:
         start = self.facts["started_epoch_seconds"]
         self.add(usage=usage.summarise(folder, start, start + self.facts["seconds"], self.facts["complete"]))
+        if night := self.recall("night"):
+            self.add(phases=phases.of_night(folder, self.facts, night))
 
     def _check(self, options: argparse.Namespace) -> None:
         from sample_check import SampleCheck  # Needs DuckDB, which --no-check does without.

@@ -1,31 +1,42 @@
 """Runs beside one node, and writes that machine's figures and the ends of its logs to a folder as they come.
 
 OUT/usage.csv gets a line for each interval. Seconds and kilobytes are those of that interval, and megabytes are levels
-at its end. A monitor that is started again goes on with the same file.
+at its end. A monitor that is started again goes on with the same file. `collector_s` and `compiler_s` are parts of
+`executor_s` and `gateway_s`.
 """
 
 import argparse
 import contextlib
 import fcntl
+import gzip
 import ipaddress
 import itertools
 import os
 import shutil
 import socket
+import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import engine
 from cluster_file import ClusterFile
-from cpu_timeline import cpu_seconds
+from cpu_timeline import ProcessMeter, cpu_seconds
 
 FILE = "usage.csv"
 ADDRESS, NETMASK = 0x8915, 0x891B  # Linux's SIOCGIFADDR and SIOCGIFNETMASK.
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 ROLES = ("executor", "gateway", "namenode", "datanode")
-COUNTERS = ("busy_s", "stolen_s", *(f"{role}_s" for role in ROLES), "sent_kb", "received_kb", "read_kb", "written_kb")
+ENGINE_ROLES = ("executor", "gateway")
+JVM_THREADS = {"collector_s": "collector", "compiler_s": "JIT compiler"}
+COUNTERS = (
+    *("busy_s", "stolen_s", "disk_wait_s"),
+    *(f"{role}_s" for role in ROLES),
+    *JVM_THREADS,
+    *("sent_kb", "received_kb", "read_kb", "written_kb"),
+)
 LEVELS = ("executors", "memory_available_mb", "data_free_mb", "scratch_free_mb")
 
 
@@ -36,6 +47,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--interval", type=float, default=2, metavar="SECONDS", help="between lines (default: 2)")
     parser.add_argument("--log-bytes", type=int, default=128_000, help="to keep of all logs together (default: 128000)")
     parser.add_argument("--address", help="whose network interface is counted (default: the machine's name)")
+    parser.add_argument("--stacks", type=float, metavar="SECONDS", help="save the engine's stacks this often")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -44,6 +56,8 @@ def run(options: argparse.Namespace) -> None:
     for folder in (options.out, data, scratch):
         folder.mkdir(parents=True, exist_ok=True)
     processes, logs = Processes(data), LogEnds(data, scratch, options.out, options.log_bytes)
+    if options.stacks:
+        threading.Thread(target=keep_saving_stacks, args=(processes, options), daemon=True).start()
     with open(options.out / FILE, "a", buffering=1) as out:
         if not out.tell():
             print("time", "seconds", "cores", *COUNTERS, *LEVELS, sep=",", file=out)
@@ -64,9 +78,21 @@ def readings(processes: "Processes", options: argparse.Namespace) -> Iterator[tu
         time.sleep(options.interval)
 
 
+def keep_saving_stacks(processes: "Processes", options: argparse.Namespace) -> None:
+    """Taking a JVM's stacks pauses it, and every pass waits for every executor, so only a few machines should."""
+    jcmd = engine.JAVA.with_name("jcmd")
+    while True:
+        time.sleep(options.stacks)
+        for pid, role in list(processes.running.items()):
+            if role in ENGINE_ROLES:
+                stacks = subprocess.run([jcmd, pid, "Thread.print"], capture_output=True, check=False).stdout
+                (options.out / f"stacks-{role}-{time.time():.0f}.gz").write_bytes(gzip.compress(stacks))
+
+
 def machine_cpu() -> dict[str, float]:
-    user, nice, system, _, _, irq, soft_irq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return {"busy_s": (user + nice + system + irq + soft_irq) / TICKS_PER_SECOND, "stolen_s": stolen / TICKS_PER_SECOND}
+    user, nice, system, _, disk_wait, irq, soft_irq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    ticks = {"busy_s": user + nice + system + irq + soft_irq, "stolen_s": stolen, "disk_wait_s": disk_wait}
+    return {name: count / TICKS_PER_SECOND for name, count in ticks.items()}
 
 
 def interface_of(address: str) -> str:
@@ -102,7 +128,9 @@ class Processes:
     def __init__(self, data: Path) -> None:
         self.mark = f"HYPERCUBE_MACHINE={data}".encode()
         self.running: dict[str, str] = {}
-        self.used: dict[str, dict[str, float]] = {role: {} for role in ROLES}
+        self.used: dict[str, dict[str, float]] = {f"{role}_s": {} for role in ROLES}
+        self.used |= {counter: {} for counter in JVM_THREADS}
+        self.meters: dict[str, ProcessMeter] = {}
 
     def cpu(self) -> dict[str, float]:
         """Each role's CPU time so far, with that of its processes that have ended."""
@@ -110,11 +138,15 @@ class Processes:
         for process in Path("/proc").glob("[0-9]*"):
             try:
                 if role := self._role(process):
-                    self.used[role][process.name] = cpu_seconds(process)
+                    self.used[f"{role}_s"][process.name] = cpu_seconds(process)
                     self.running[process.name] = role
+                    if role in ENGINE_ROLES:
+                        threads = self.meters.setdefault(process.name, ProcessMeter(int(process.name))).read()
+                        for counter, kind in JVM_THREADS.items():
+                            self.used[counter][process.name] = threads[kind]
             except OSError:
                 continue  # It has just ended, or is another user's.
-        return {f"{role}_s": sum(used.values()) for role, used in self.used.items()}
+        return {counter: sum(used.values()) for counter, used in self.used.items()}
 
     def count(self, role: str) -> int:
         return list(self.running.values()).count(role)

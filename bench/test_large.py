@@ -9,6 +9,7 @@ import pytest
 import engine
 import large
 import monitor
+import phases
 import usage
 from large_record import LargeRecord
 
@@ -93,3 +94,22 @@ def test_usage_covers_only_the_night_and_shows_when_a_worker_fell_silent(tmp_pat
     assert figures["cpu_seconds"]["executor"] == 100 + 45
     assert figures["busy_fraction"] == pytest.approx(145 / 400, abs=0.001)
     assert figures["workers_lost_at_seconds"] == [45]
+
+
+def test_a_phase_says_when_the_machines_finished_what_they_did_and_why_the_last_was_last(tmp_path):
+    columns = ("time", "seconds", "cores", *monitor.COUNTERS, *monitor.LEVELS)
+    quick = {"executor_s": 2, "collector_s": 1, "busy_s": 2}
+    robbed = {"executor_s": 1, "busy_s": 1, "stolen_s": 3}
+    machines = {f"quick{n}": (quick, 10, 30) for n in range(9)} | {"robbed": (robbed, 20, 30), "lost": (quick, 5, 5)}
+    for machine, (work, busy_until, alive_until) in machines.items():
+        idle = dict.fromkeys(columns, 0) | {"seconds": 1, "cores": 4}
+        lines = [idle | {"time": time} | (work if time <= busy_until else {}) for time in range(1, alive_until + 1)]
+        rows = [columns, *(map(str, line.values()) for line in lines)]
+        (tmp_path / machine).mkdir()
+        (tmp_path / machine / monitor.FILE).write_text("\n".join(",".join(row) for row in rows))
+
+    phase = phases.of_period(tmp_path, origin=0, start=0, end=25)
+    assert phase["machines_finished"] == {"half": 10, "nine_tenths": 10, "last": 19}
+    shares = {name: share for name, share in phase["cores_until_nine_tenths"].items() if share}
+    assert shares == {"computing": 0.25, "collector": 0.225, "stolen": 0.075, "idle": 0.45}
+    assert next(iter(phase["last_machines"].items())) == ("robbed", {"work_over_mean": 1, "stolen": 0.6})

@@ -20,9 +20,6 @@ def summarise(folder: Path, start: float, end: float, queries: int) -> dict[str,
     if not workers:
         sys.exit(f"No {monitor.FILE} below {folder} shows an executor during the night.")
 
-    def total(name: str, among: list[Lines] = machines) -> float:
-        return sum(line[name] * line["overlap"] for lines in among for line in lines)
-
     def least(name: str) -> int:
         return int(min(line[name] for lines in workers for line in lines))
 
@@ -34,20 +31,25 @@ def summarise(folder: Path, start: float, end: float, queries: int) -> dict[str,
     return {
         "machines_measured": len(machines),
         "workers_lost_at_seconds": sorted(round(last - start) for last in last_lines if last < end - SILENT_SECONDS),
-        "busy_fraction": round(total("executor_s") / core_seconds, 3),
+        "busy_fraction": round(total("executor_s", machines) / core_seconds, 3),
         "machine_busy_fraction": round(total("busy_s", workers) / core_seconds, 3),
         "stolen_fraction": round(total("stolen_s", workers) / core_seconds, 3),
-        "cpu_seconds": {"all": round(total("busy_s"))} | {role: round(total(f"{role}_s")) for role in monitor.ROLES},
+        "cpu_seconds": {"all": round(total("busy_s", machines))}
+        | {role: round(total(f"{role}_s", machines)) for role in monitor.ROLES},
         "executor_cpu_max_over_mean": round(max(executor_seconds) * len(workers) / sum(executor_seconds), 2),
-        "driver_cpu_millis_per_query": round(1000 * total("gateway_s") / max(queries, 1)),
-        "network_bytes": round(1000 * total("sent_kb")),
+        "driver_cpu_millis_per_query": round(1000 * total("gateway_s", machines) / max(queries, 1)),
+        "network_bytes": round(1000 * total("sent_kb", machines)),
         "worker_sent_mb_per_second_mean": round(total("sent_kb", workers) / 1000 / len(workers) / seconds, 1),
         "sent_mb_per_second_max": round(max(sending_rates) / 1000, 1),
-        "disk_written_bytes": round(1024 * total("written_kb")),
+        "disk_written_bytes": round(1024 * total("written_kb", machines)),
         "worker_memory_available_mb_min": least("memory_available_mb"),
         "worker_data_free_mb_min": least("data_free_mb"),
         "worker_scratch_free_mb_min": least("scratch_free_mb"),
     }
+
+
+def total(name: str, machines: list[Lines]) -> float:
+    return sum(line[name] * line["overlap"] for lines in machines for line in lines)
 
 
 def lines_between(file: Path, start: float, end: float) -> Lines:

@@ -251,3 +251,11 @@ The same night took 326 s at `fe2dfc7f`, without security and with a worker's lo
 In both nights the workers were under half busy until the first result. Two of the varied night's moves of shards took 16 and 23 s.
 
 The build had two wrong answers that were found meanwhile, in a left join's fact and in NULL beside an empty string as a key. Neither showed in the answers that were compared.
+
+## 250 machines with security, lanes and the tree
+
+**A first question, for 250 machines of 1 core.** Do security, lanes and the executors' tree hold among 250 executors, through a power cut? They have run among 32 at most, where the tree is shallow and nothing is relayed.
+One computer has the memory for about 60. The full size can be had only once, and costs eight times as much to hold.
+
+**The question for 250 machines of 8 cores.** How long does the varied night over 6 billion transfers take on 2,000 workers while a machine dies, and where does its time go?
+No run has had both the rows of a full machine and the full number of machines, and every pass waits for the slowest of them.
