@@ -47,7 +47,7 @@ public final class BuilderWarmUp {
         if (!HAS_BEGUN.getAndSet(true)) {
             ColumnarRows rows = new BuilderWarmUp().rows();
             for (int round = 0; round < ROUNDS; round++) {
-                KeyedShard first = build(0, dealer -> dealer.dealScanned(rows, rows.words(0)));
+                KeyedShard first = build(0, dealer -> dealer.dealScanned(TABLE, rows, rows.words(0)));
                 build(1, dealer -> dealer.dealTwins(first, 1));
             }
         }
@@ -55,9 +55,9 @@ public final class BuilderWarmUp {
 
     /** One shard takes the parcels of all. */
     private static KeyedShard build(int copy, Consumer<ParcelDealer> deal) {
-        List<byte[]> parcels = new ArrayList<>();
-        deal.accept(new ParcelDealer(SPEC, 0, shard -> true, (parcel, shard) -> parcels.add(parcel)));
-        return new ShardPacker(SPEC, TABLE, KEYS, parcels).pack(copy, 0);
+        List<Parcel> parcels = new ArrayList<>();
+        deal.accept(new ParcelDealer(SPEC, 0, shard -> true, (parcel, shard) -> parcels.add(Parcel.open(parcel))));
+        return new ShardPacker(SPEC, TABLE, copy, KEYS, parcels).pack(0);
     }
 
     /** With a column for each of the packed forms. */

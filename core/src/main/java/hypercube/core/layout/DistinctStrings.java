@@ -106,7 +106,7 @@ final class DistinctStrings {
 
     private void hash(long[] words, long[] hashes, int from, int to) {
         for (int row = from; row < to; row++) {
-            hashes[row] = hash(words[row]);
+            hashes[row] = hash(heap, words[row]);
         }
     }
 
@@ -183,10 +183,10 @@ final class DistinctStrings {
     }
 
     /** One to one among the strings of any one length up to eight bytes. */
-    private long hash(long location) {
+    static long hash(byte[] heap, long location) {
         long hash = (int) location;
         for (int done = 0; done < (int) location; done += Long.BYTES) {
-            hash = WordHash.index(hash ^ wordAt(location, done));
+            hash = WordHash.index(hash ^ wordAt(heap, location, done));
         }
         return hash;
     }
@@ -208,11 +208,11 @@ final class DistinctStrings {
     }
 
     /** Up to eight of a string's bytes, after the first {@code skipped}. */
-    private long wordAt(long location, int skipped) {
+    private static long wordAt(byte[] heap, long location, int skipped) {
         int at = (int) (location >>> Integer.SIZE) + skipped;
         int length = Math.min(Long.BYTES, (int) location - skipped);
         if (at <= heap.length - Long.BYTES) {
-            return word(at) & -1L >>> Long.SIZE - length * Byte.SIZE;
+            return (long) StoredBytes.WORD.get(heap, at) & -1L >>> Long.SIZE - length * Byte.SIZE;
         }
         long word = 0;
         for (int i = 0; i < length; i++) {

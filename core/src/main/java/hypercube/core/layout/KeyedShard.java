@@ -2,6 +2,7 @@ package hypercube.core.layout;
 
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.WordColumn;
+import hypercube.core.tile.WordHash;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
@@ -13,13 +14,25 @@ import java.util.stream.Stream;
  *
  * @param twins by the other copy. The first copy has an index for each of the others, and they have one for the first
  * @param lags known only in the first copy
+ * @param files each row's file. Null except in the first copy of a table that has files
  */
 public record KeyedShard(
-        int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins, OrderLags lags)
+        int size,
+        List<PackedColumn> columns,
+        KeyGroups groups,
+        Map<Integer, TwinIndex> twins,
+        OrderLags lags,
+        PackedColumn files)
         implements Serializable {
 
     private static final int MANY_ROWS = 1024;
     private static final int SHORT_STRING_BYTES = 24;
+
+    /** Of no files. */
+    public KeyedShard(
+            int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins, OrderLags lags) {
+        this(size, columns, groups, twins, lags, null);
+    }
 
     public PackedColumn column(int index) {
         return columns.get(index);
@@ -75,13 +88,28 @@ public record KeyedShard(
 
     /** The same rows under another identity. */
     KeyedShard anew() {
-        return new KeyedShard(size, columns, groups, twins, lags);
+        return new KeyedShard(size, columns, groups, twins, lags, files);
     }
 
     List<StoredBytes> arrays() {
-        var indexes = Stream.concat(groups.arrays(), twins.values().stream().flatMap(TwinIndex::arrays));
-        return Stream.concat(indexes, columns.stream().flatMap(PackedColumn::arrays))
+        return Stream.concat(indexes(), withFiles().flatMap(PackedColumn::arrays))
                 .toList();
+    }
+
+    /** Of its values in their order and of its indexes, however its strings are numbered. It must be on the heap. */
+    long checksum() {
+        long ofIndexes = indexes().mapToLong(StoredBytes::checksum).sum();
+        return withFiles()
+                .mapToLong(column -> column.checksum(size))
+                .reduce(ofIndexes, (before, next) -> WordHash.route(before) + next);
+    }
+
+    private Stream<StoredBytes> indexes() {
+        return Stream.concat(groups.arrays(), twins.values().stream().flatMap(TwinIndex::arrays));
+    }
+
+    private Stream<PackedColumn> withFiles() {
+        return Stream.concat(columns.stream(), Stream.ofNullable(files));
     }
 
     long bytes() {

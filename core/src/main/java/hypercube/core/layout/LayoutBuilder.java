@@ -8,12 +8,16 @@ import java.io.ByteArrayInputStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +30,9 @@ import java.util.stream.Stream;
  *
  * <p>It can also take over the shards of an earlier generation, which stay where they are or are shipped whole. If some are
  * missing, every split is scanned again, but only the rows of those are sent.
+ *
+ * <p>A table that an earlier layout has in another version is merged. Only its added files are scanned, and each shard drops
+ * the rows of the removed ones by itself ({@link ShardMerger}).
  *
  * <p>All that grows with a table is in the {@link LayoutStorage}. Beside that, threads hold unpacked shards, as
  * many as fit the host's workspace. A shard that alone is larger fails the building.
@@ -65,8 +72,13 @@ public final class LayoutBuilder {
     private final CompletableFuture<LocalLayout> outcome = new CompletableFuture<>();
     private final KeyedShard[][][] shards;
 
-    /** By table and place. */
-    private final LayoutStorage[][] parts;
+    /** By table, copy and place, like the shards. */
+    private final LayoutStorage[][][] parts;
+
+    private record Merge(CarriedTable earlier, int[] fileNumbers) {}
+
+    /** By table. */
+    private final Map<Integer, Merge> merges = new HashMap<>();
 
     /** The tables that need no building. */
     private final BitSet carried = new BitSet();
@@ -94,7 +106,9 @@ public final class LayoutBuilder {
         this.assignment = assignment;
         this.exchange = exchange;
         this.pool = pool;
-        this.parts = new LayoutStorage[spec.tables().size()][assignment.count(exchange.self())];
+        this.parts = spec.tables().stream()
+                .map(table -> new LayoutStorage[table.copies()][assignment.count(exchange.self())])
+                .toArray(LayoutStorage[][][]::new);
         this.threads = pool.newAccount();
         this.storage = storage;
         this.host = host;
@@ -120,6 +134,15 @@ public final class LayoutBuilder {
         parts[table] = earlier.parts;
     }
 
+    /**
+     * Likewise, but the table has changed. The host's splits are those of the added files, and nothing may be inherited.
+     *
+     * @param fileNumbers by the earlier number of each file, its number now or -1. The files that are left keep their order
+     */
+    public void merge(int table, CarriedTable earlier, int[] fileNumbers) {
+        merges.put(table, new Merge(earlier, fileNumbers));
+    }
+
     /** If it fails on one member, the others wait until they are stopped or the exchange is closed. */
     public CompletableFuture<LocalLayout> build() {
         return build(Optional.empty(), new BitSet(), new BitSet());
@@ -140,9 +163,12 @@ public final class LayoutBuilder {
                 .filter(table -> !carried.get(table))
                 .toArray();
         for (int table : wanted) {
-            Arrays.setAll(
-                    parts[table],
-                    place -> isInherited(place) ? inherit(earlier.orElseThrow(), table, place) : storage.newPart());
+            IntStream.range(0, parts[table].length)
+                    .forEach(copy -> Arrays.setAll(
+                            parts[table][copy],
+                            place -> isInherited(place)
+                                    ? inherit(earlier.orElseThrow(), table, copy, place)
+                                    : storage.newPart()));
         }
         var tables = IntStream.of(wanted)
                 .mapToObj(table -> build(table, earlier, shipped).whenComplete((built, failure) -> {
@@ -177,13 +203,11 @@ public final class LayoutBuilder {
         return existing.get(assignment.shard(exchange.self(), place));
     }
 
-    private LayoutStorage inherit(LocalLayout earlier, int table, int place) {
+    private LayoutStorage inherit(LocalLayout earlier, int table, int copy, int place) {
         int shard = assignment.shard(exchange.self(), place);
-        LayoutStorage part = earlier.shareWith(storage, table, shard);
-        for (int copy = 0; copy < shards[table].length; copy++) {
-            shards[table][copy][place] =
-                    earlier.shard(table, copy, earlier.assignment().place(shard));
-        }
+        LayoutStorage part = earlier.shareWith(storage, table, copy, shard);
+        shards[table][copy][place] =
+                earlier.shard(table, copy, earlier.assignment().place(shard));
         return part;
     }
 
@@ -224,8 +248,12 @@ public final class LayoutBuilder {
                 places.size(),
                 turn -> storage.use(() -> {
                     int place = places.get(turn);
+                    if (merges.containsKey(table)) {
+                        mergeShard(table, copy, place, arrived.get(place));
+                        return;
+                    }
                     if (!isInherited(place)) {
-                        shards[table][copy][place] = buildInWorkspace(table, copy, place, arrived.get(place));
+                        buildShard(table, copy, place, arrived.get(place));
                     }
                     if (copy + 1 < shards[table].length) {
                         dealer(table, copy + 1, assignment.shard(exchange.self(), place))
@@ -258,26 +286,26 @@ public final class LayoutBuilder {
         earlier.reading(() -> {
             ShardShipment.write(earlier.shard(table, copy, earlier.assignment().place(shard)), piece -> {
                 stopIfBroken();
-                exchange.post(assignment.owner(shard), step(table, copy), Parcel.carrying(shard, sequence[0]++, piece));
+                exchange.post(
+                        assignment.owner(shard), step(table, copy), Parcel.carrying(shard, 0, sequence[0]++, piece));
             });
             return null;
         });
     }
 
-    private KeyedShard takeShipment(int table, int place, ParcelBuffer arrived) {
+    private KeyedShard takeShipment(ParcelBuffer arrived) {
         List<byte[]> pieces = arrived.drain();
         var inOrder = new ByteArrayInputStream[pieces.size()];
         for (byte[] piece : pieces) {
             inOrder[Parcel.open(piece).sequence()] = new ByteArrayInputStream(piece, Parcel.HEADER_BYTES, piece.length);
         }
-        KeyedShard shard = ShardShipment.read(List.of(inOrder));
-        parts[table][place].keep(shard.arrays());
-        return shard;
+        return ShardShipment.read(List.of(inOrder));
     }
 
     private void scan(int table, int split) {
         ParcelDealer dealer = dealer(table, 0, split);
-        var merger = new ChunkMerger(spec.shards(), rows -> dealer.dealScanned(rows, host.keys(table, 0, rows)));
+        var merger = new ChunkMerger(
+                spec.shards(), rows -> dealer.dealScanned(spec.tables().get(table), rows, host.keys(table, 0, rows)));
         host.scan(table, split, merger.andThen(rows -> stopIfBroken()));
         merger.flush();
     }
@@ -290,21 +318,63 @@ public final class LayoutBuilder {
         });
     }
 
+    private void buildShard(int table, int copy, int place, ParcelBuffer arrived) {
+        shards[table][copy][place] = inWorkspace(arrived.buildingBytes.get(), () -> {
+            KeyedShard built = exists(place)
+                    ? takeShipment(arrived)
+                    : pack(
+                            table,
+                            copy,
+                            place,
+                            arrived.drain().stream().map(Parcel::open).toList());
+            return parts[table][copy][place].keep(built);
+        });
+    }
+
+    /**
+     * The earlier shard is let go before the merged one is given a place, so a layout that fills the heap can be merged there.
+     * The first copy then sends its added rows to all the others at once.
+     */
+    private void mergeShard(int table, int copy, int place, ParcelBuffer arrived) {
+        Merge merge = merges.get(table);
+        LayoutSpec.Table own = spec.tables().get(table);
+        KeyedShard earlier = merge.earlier.shards[copy][place];
+        long stringBytes = earlier.columns().stream()
+                .mapToLong(PackedColumn::stringHeapBytes)
+                .sum();
+        long bytes = arrived.buildingBytes.get() + earlier.size() * rowBytes(own.columns()) + stringBytes;
+        // It holds one column of the earlier rows at a time, so it never needs more than building them took.
+        ShardMerger.Merged merged = inWorkspace(Math.min(bytes, host.workspace().capacityBytes()), () -> {
+            var byKind = arrived.drain().stream()
+                    .map(Parcel::open)
+                    .collect(Collectors.partitioningBy(parcel -> parcel.rows() > 0));
+            var merger = new ShardMerger(spec, own, earlier, pack(table, copy, place, byKind.get(true)));
+            var result = copy == 0 ? merger.firstCopy(merge.fileNumbers) : merger.otherCopy(copy, byKind.get(false));
+            merge.earlier.release(copy, place, storage);
+            shards[table][copy][place] = parts[table][copy][place].keep(result.shard());
+            return result;
+        });
+        merged.edits().forEach((other, edits) -> {
+            ParcelDealer dealer = dealer(table, other, assignment.shard(exchange.self(), place));
+            dealer.dealTwins(merged.added(), other);
+            dealer.dealEdits(edits);
+        });
+    }
+
     /** It waits only for threads that are building shards, and those wait for nothing. */
-    private KeyedShard buildInWorkspace(int table, int copy, int place, ParcelBuffer arrived) {
-        long bytes = arrived.buildingBytes.get();
+    private <T> T inWorkspace(long bytes, Supplier<T> work) {
         if (bytes > host.workspace().capacityBytes()) {
             throw new IllegalStateException("A shard would take %,d bytes to build, and an executor can spare %,d"
                     .formatted(bytes, host.workspace().capacityBytes()));
         }
         try (var loan = host.workspace().borrow(bytes)) {
             loan.granted().join();
-            return exists(place) ? takeShipment(table, place, arrived) : buildShard(table, copy, place, arrived);
+            stopIfBroken();
+            return work.get();
         }
     }
 
-    private KeyedShard buildShard(int table, int copy, int place, ParcelBuffer arrived) {
-        stopIfBroken();
+    private KeyedShard pack(int table, int copy, int place, List<Parcel> parcels) {
         var keys = new ShardPacker.Keys() {
             @Override
             public boolean reads(int keyed, int column) {
@@ -316,10 +386,8 @@ public final class LayoutBuilder {
                 return host.keys(table, keyed, rows);
             }
         };
-        KeyedShard built = new ShardPacker(spec, spec.tables().get(table), keys, arrived.drain())
-                .pack(copy, assignment.shard(exchange.self(), place));
-        parts[table][place].keep(built.arrays());
-        return built;
+        return new ShardPacker(spec, spec.tables().get(table), copy, keys, parcels)
+                .pack(assignment.shard(exchange.self(), place));
     }
 
     private PeerExchange.Step step(int table, int copy) {

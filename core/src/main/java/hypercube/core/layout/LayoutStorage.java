@@ -1,6 +1,5 @@
 package hypercube.core.layout;
 
-import hypercube.core.tile.WordHash;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
  * Owns the memory and the files of one member's part of a layout. Shards stay on the heap for as long as the host grants
@@ -30,7 +28,7 @@ import java.util.zip.CRC32C;
  * ended. Files are then cut to nothing and deleted, which returns their disk and memory at once. They are never unmapped
  * by force, so not even a reader that broke this rule could reach memory that is something else's.
  *
- * <p>Each shard of each table has a <i>part</i>, a storage of its own which several generations and layouts may share. It is
+ * <p>Each shard of each copy has a <i>part</i>, a storage of its own which several generations and layouts may share. It is
  * freed with the last of them.
  */
 public final class LayoutStorage implements AutoCloseable {
@@ -62,7 +60,7 @@ public final class LayoutStorage implements AutoCloseable {
     /** The storages of which this is a part. Each counts as a user. */
     private final Set<LayoutStorage> sharers = ConcurrentHashMap.newKeySet();
 
-    private final AtomicLong checksum = new AtomicLong();
+    private volatile long checksum;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<UncheckedIOException> damage = new CompletableFuture<>();
 
@@ -137,18 +135,28 @@ public final class LayoutStorage implements AutoCloseable {
         }
     }
 
-    /** Of all the arrays that it has kept, in whichever order. */
+    /** Gives a part up before the end. The caller must be using this storage, and nobody may read the part through it. */
+    void unshare(LayoutStorage part) {
+        if (parts.remove(part)) {
+            part.sharers.remove(this);
+            part.leave();
+        }
+    }
+
+    /** That of the shard which this part has kept. */
     long checksum() {
-        return checksum.get();
+        return checksum;
+    }
+
+    /** For a new part. */
+    KeyedShard keep(KeyedShard shard) {
+        checksum = shard.checksum();
+        keep(shard.arrays());
+        return shard;
     }
 
     /** Finds a place for a new shard's arrays. */
     void keep(List<StoredBytes> arrays) {
-        for (StoredBytes array : arrays) {
-            var sum = new CRC32C();
-            sum.update(array.onHeap());
-            checksum.addAndGet(WordHash.route(sum.getValue()));
-        }
         if (tryReserve(arrays.stream().mapToLong(StoredBytes::length).sum())) {
             return;
         }
@@ -245,11 +253,7 @@ public final class LayoutStorage implements AutoCloseable {
         if (users.decrementAndGet() == 0) {
             List.copyOf(files.keySet()).forEach(this::delete);
             release(heapBytes.get());
-            for (LayoutStorage part : parts) {
-                parts.remove(part);
-                part.sharers.remove(this);
-                part.leave();
-            }
+            parts.forEach(this::unshare);
         }
     }
 }

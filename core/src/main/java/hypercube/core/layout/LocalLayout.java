@@ -23,8 +23,8 @@ public final class LocalLayout {
     /** By table, copy and place. */
     private final KeyedShard[][][] shards;
 
-    /** By table and place, where the shards of the layout's own tables are kept. */
-    private final LayoutStorage[][] parts;
+    /** Likewise, where the shards of the layout's own tables are kept. */
+    private final LayoutStorage[][][] parts;
 
     /** The rows of a shard in all tables and copies, and a checksum that tells whether it has come out the same again. */
     public record ShardDigest(int shard, long rows, long checksum) implements Serializable {}
@@ -67,7 +67,7 @@ public final class LocalLayout {
             int member,
             List<LayoutStorage> storages,
             KeyedShard[][][] shards,
-            LayoutStorage[][] parts) {
+            LayoutStorage[][][] parts) {
         this.parts = parts;
         this.spec = spec;
         this.assignment = assignment;
@@ -134,7 +134,8 @@ public final class LocalLayout {
                             .mapToLong(copy -> copy[place].size())
                             .sum();
                     long checksum = Stream.of(parts)
-                            .mapToLong(table -> table[place].checksum())
+                            .flatMap(Arrays::stream)
+                            .mapToLong(copy -> copy[place].checksum())
                             .sum();
                     return new ShardDigest(shardAt(place), rows, checksum);
                 })
@@ -150,18 +151,19 @@ public final class LocalLayout {
      * same arrays, so nothing that is remembered about a shard of this layout applies to them.
      */
     public CarriedTable carry(int table, LayoutStorage heir) {
-        IntStream.range(0, places()).forEach(place -> shareWith(heir, table, shardAt(place)));
+        storages.get(0)
+                .use(() -> Stream.of(parts[table]).flatMap(Arrays::stream).forEach(heir::share));
         var copies = Stream.of(shards[table])
                 .map(copy -> Stream.of(copy).map(KeyedShard::anew).toArray(KeyedShard[]::new));
         return new CarriedTable(copies.toArray(KeyedShard[][]::new), parts[table]);
     }
 
-    /** Lets a later generation keep a table's part of one of this member's shards for as long as its own storage. */
-    LayoutStorage shareWith(LayoutStorage heir, int table, int shard) {
+    /** Lets a later generation keep a copy's part of one of this member's shards for as long as its own storage. */
+    LayoutStorage shareWith(LayoutStorage heir, int table, int copy, int shard) {
         if (!holds(shard)) {
             throw new IllegalStateException("Shard %d is not here to be inherited".formatted(shard));
         }
-        LayoutStorage part = parts[table][assignment.place(shard)];
+        LayoutStorage part = parts[table][copy][assignment.place(shard)];
         storages.get(0).use(() -> heir.share(part));
         return part;
     }

@@ -4,6 +4,7 @@ import hypercube.core.layout.PackedWords.CodeRange;
 import hypercube.core.tile.RangeFilter;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
+import hypercube.core.tile.WordHash;
 import hypercube.core.vector.ColumnSource;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ public final class PackedColumn implements ColumnSource, Serializable {
 
     /** With fewer of 64 rows left than this, a filter visits only those. */
     private static final int SPARSE_ROWS = 24;
+
+    private static final long ROW_FACTOR = 0x9E3779B97F4A7C15L;
 
     /** A bitmap. Like the next three, it is null if the column has none. */
     private final StoredBytes nulls;
@@ -158,6 +161,15 @@ public final class PackedColumn implements ColumnSource, Serializable {
         return isNull(row) ? 0 : strings.length(words == null ? row : (int) word(row));
     }
 
+    /** The words of a {@link ParcelSource} number so many strings. */
+    int stringCount() {
+        return strings == null ? 0 : strings.count();
+    }
+
+    int stringHeapBytes() {
+        return strings == null ? 0 : strings.heap().length();
+    }
+
     /** Whether every row has a string, and all are equally long. */
     boolean hasOneLength() {
         return strings != null && nulls == null && strings.areEquallyLong();
@@ -261,6 +273,24 @@ public final class PackedColumn implements ColumnSource, Serializable {
 
     ColumnExtremes extremes() {
         return extremes;
+    }
+
+    /**
+     * Of the values of all its rows, on the heap. Equal words are always packed alike. Strings are hashed, since their numbers
+     * depend on the order in which they arrived.
+     */
+    long checksum(int rows) {
+        if (strings == null) {
+            return arrays().mapToLong(StoredBytes::checksum).sum() + WordHash.route(words.decode(0)) + words.decode(1);
+        }
+        long[] listed = new long[words == null ? 0 : strings.count()];
+        Arrays.setAll(listed, strings::digest);
+        long sum = 0;
+        for (int row = 0; row < rows; row++) {
+            long digest = isNull(row) ? 1 : words == null ? strings.digest(row) : listed[(int) word(row)];
+            sum = sum * ROW_FACTOR + digest;
+        }
+        return sum;
     }
 
     Stream<StoredBytes> arrays() {

@@ -10,6 +10,7 @@ final class PackedStrings implements Serializable {
     private static final long serialVersionUID = 1;
 
     private final StoredBytes heap;
+    private final int count;
     private final int commonLength;
 
     /** Where each string begins, and where the last ends. Null if they have a common length. */
@@ -42,6 +43,7 @@ final class PackedStrings implements Serializable {
             }
         }
         this.heap = new StoredBytes(bytes);
+        this.count = size;
         this.commonLength = longest;
         this.offsets = isFixed ? null : new PackedWords(starts, starts.length);
     }
@@ -84,6 +86,15 @@ final class PackedStrings implements Serializable {
 
     boolean areEquallyLong() {
         return offsets == null;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Of one string, which must be on the heap. */
+    long digest(int number) {
+        return DistinctStrings.hash(heap.onHeap(), locate(number));
     }
 
     int longest() {

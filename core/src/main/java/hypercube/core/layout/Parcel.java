@@ -17,11 +17,11 @@ record Parcel(int shard, int origin, int sequence, int rows, int moreBytes, byte
     static final int HAS_STRINGS = 2;
     static final int HAS_DICTIONARY = 4;
 
-    /** One without rows, which has a piece of a {@link ShardShipment} after its header. */
-    static byte[] carrying(int shard, int sequence, byte[] piece) {
+    /** One without rows, which has a piece of a {@link ShardShipment} or a {@link ShardMerger}'s edit after its header. */
+    static byte[] carrying(int shard, int origin, int sequence, byte[] piece) {
         byte[] bytes = new byte[HEADER_BYTES + piece.length];
         System.arraycopy(piece, 0, bytes, HEADER_BYTES, piece.length);
-        return new Parcel(shard, 0, sequence, 0, piece.length, bytes).sealed();
+        return new Parcel(shard, origin, sequence, 0, piece.length, bytes).sealed();
     }
 
     /** Checks it. */

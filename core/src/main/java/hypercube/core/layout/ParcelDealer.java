@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,8 +45,8 @@ final class ParcelDealer {
     }
 
     /** The split's next rows. */
-    void dealScanned(ColumnarRows rows, long[] keys) {
-        ShardDistribution distribution = ShardDistribution.of(spec, keys, null, origin + chunks++, 1);
+    void dealScanned(LayoutSpec.Table table, ColumnarRows rows, long[] keys) {
+        ShardDistribution distribution = ShardDistribution.of(spec, keys, null, heavyShards(table, rows));
         List<ParcelWriter.Picks> parcels = new ArrayList<>();
         for (int shard = 0, from = 0;
                 shard < spec.shards();
@@ -57,7 +58,18 @@ final class ParcelDealer {
                     from,
                     from + distribution.counts()[shard]);
         }
-        writer.write(Stream.of(rows.columns()).map(ParcelSource::of).toList(), parcels, post);
+        var sent = Stream.of(rows.columns()).limit(table.columns() + (table.keepsFiles(0) ? 1 : 0));
+        writer.write(sent.map(ParcelSource::of).toList(), parcels, post);
+    }
+
+    /** @param edits by shard, as {@link ShardMerger} has made them for this origin */
+    void dealEdits(byte[][] edits) {
+        for (int turn = 0; turn < spec.shards(); turn++) {
+            int shard = (origin + turn) % spec.shards();
+            if (edits[shard].length > 0) {
+                post.accept(Parcel.carrying(shard, origin, 0, edits[shard]), shard);
+            }
+        }
     }
 
     /** All the rows of a shard of the first copy, a block at a time. */
@@ -81,6 +93,16 @@ final class ParcelDealer {
             }
             writer.write(columns, parcels, post);
         }
+    }
+
+    private IntUnaryOperator heavyShards(LayoutSpec.Table table, ColumnarRows rows) {
+        if (!table.keepsFiles(0)) {
+            long firstTurn = origin + chunks++;
+            return row -> (int) ((firstTurn + row) % spec.shards());
+        }
+        long[] files = rows.words(table.columns());
+        long[] numbers = rows.words(table.columns() + 1);
+        return row -> spec.shardOf(table.fileSeeds()[(int) files[row]], numbers[row]);
     }
 
     private int blockRowsOf(KeyedShard source) {

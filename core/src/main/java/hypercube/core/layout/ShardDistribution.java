@@ -1,6 +1,7 @@
 package hypercube.core.layout;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Some rows, dealt out to the shards of a copy by a counting sort that keeps their order.
@@ -12,14 +13,13 @@ record ShardDistribution(int[] counts, int[] positions) {
     private static final int HEAVY = -1;
 
     /**
-     * A heavy key's row goes to the shard {@code firstTurn + turn * position}, counted round.
-     *
      * @param order the row at each position, or null if they are the same
+     * @param heavyShard gives the shard of a heavy key's row, by its position
      */
-    static ShardDistribution of(LayoutSpec spec, long[] keys, int[] order, long firstTurn, int turn) {
+    static ShardDistribution of(LayoutSpec spec, long[] keys, int[] order, IntUnaryOperator heavyShard) {
         int[] targets = order == null ? targetsOf(spec, keys) : inOrder(targetsOf(spec, keys), order);
         int[] counts = new int[spec.shards()];
-        count(targets, counts, firstTurn, turn);
+        count(targets, counts, heavyShard);
         int[] next = new int[counts.length];
         Arrays.setAll(next, shard -> shard == 0 ? 0 : next[shard - 1] + counts[shard - 1]);
         return new ShardDistribution(counts, scatter(targets, next));
@@ -42,10 +42,10 @@ record ShardDistribution(int[] counts, int[] positions) {
     }
 
     /** It also gives the heavy keys' rows their shards. */
-    private static void count(int[] targets, int[] counts, long firstTurn, int turn) {
+    private static void count(int[] targets, int[] counts, IntUnaryOperator heavyShard) {
         for (int position = 0; position < targets.length; position++) {
             if (targets[position] == HEAVY) {
-                targets[position] = (int) ((firstTurn + (long) turn * position) % counts.length);
+                targets[position] = heavyShard.applyAsInt(position);
             }
             counts[targets[position]]++;
         }

@@ -20,59 +20,98 @@ final class ShardPacker {
         long[] of(int copy, ColumnarRows rows);
     }
 
+    /** A shard's columns before they are packed, and after those its rows' files. */
+    interface Columns {
+        /** @param words one for each row, which the result may take for its own */
+        ParcelReader.Column unpacked(int column, long[] words);
+    }
+
     private final LayoutSpec spec;
     private final LayoutSpec.Table table;
+    private final int copy;
     private final Keys keys;
     private final List<Parcel> parcels;
     private final ParcelReader reader;
 
     /** @param arrived in any order */
-    ShardPacker(LayoutSpec spec, LayoutSpec.Table table, Keys keys, List<byte[]> arrived) {
+    ShardPacker(LayoutSpec spec, LayoutSpec.Table table, int copy, Keys keys, List<Parcel> arrived) {
         this.spec = spec;
         this.table = table;
+        this.copy = copy;
         this.keys = keys;
         this.parcels = arrived.stream()
-                .map(Parcel::open)
                 .sorted(Comparator.comparingInt(Parcel::origin).thenComparingInt(Parcel::sequence))
                 .toList();
-        this.reader = new ParcelReader(parcels, table.columns());
+        this.reader = new ParcelReader(parcels, table.columns() + (table.keepsFiles(copy) ? 1 : 0));
     }
 
     private record Indexes(BlockedOrder order, KeyGroups groups, Map<Integer, TwinIndex> twins, long[] spareWords) {}
 
-    KeyedShard pack(int copy, int shard) {
-        Indexes indexes = sort(copy, shard);
-        BlockedOrder order = indexes.order();
-        ColumnEncoder encoder = new ColumnEncoder(order.merge());
-        WordColumn orderColumn = copy > 0 || table.orderColumn() < 0
+    KeyedShard pack(int shard) {
+        Indexes indexes = sort(shard);
+        Columns staged = (column, words) -> reader.staged(column, indexes.order(), words);
+        return encode(
+                table, copy, indexes.order().merge(), staged, indexes.spareWords(), indexes.groups(), indexes.twins());
+    }
+
+    /**
+     * @param order the unpacked row at each position
+     * @param spareWords one for each row
+     */
+    static KeyedShard encode(
+            LayoutSpec.Table table,
+            int copy,
+            int[] order,
+            Columns source,
+            long[] spareWords,
+            KeyGroups groups,
+            Map<Integer, TwinIndex> twins) {
+        ColumnEncoder encoder = new ColumnEncoder(order);
+        ParcelReader.Column orderColumn = copy > 0 || table.orderColumn() < 0
                 ? null
-                : reader.staged(table.orderColumn(), order, new long[reader.size()])
-                        .values();
+                : source.unpacked(table.orderColumn(), new long[order.length]);
         List<PackedColumn> columns = new ArrayList<>();
         List<Extent> lags = new ArrayList<>();
         for (int index = 0; index < table.columns(); index++) {
-            ParcelReader.Column column = reader.staged(index, order, indexes.spareWords());
+            ParcelReader.Column column = orderColumn != null && index == table.orderColumn()
+                    ? orderColumn
+                    : source.unpacked(index, spareWords);
             columns.add(encoder.encode(column));
             if (orderColumn != null) {
                 lags.add(
                         column.dictionary() == null
-                                ? OrderLags.lag(column.values(), orderColumn, reader.size())
+                                ? OrderLags.lag(column.values(), orderColumn.values(), order.length)
                                 : OrderLags.UNKNOWN);
             }
         }
         return new KeyedShard(
-                reader.size(),
+                order.length,
                 List.copyOf(columns),
-                indexes.groups(),
-                indexes.twins(),
-                orderColumn == null ? OrderLags.NONE : new OrderLags(table.orderColumn(), List.copyOf(lags)));
+                groups,
+                twins,
+                orderColumn == null ? OrderLags.NONE : new OrderLags(table.orderColumn(), List.copyOf(lags)),
+                table.keepsFiles(copy) ? encoder.encode(source.unpacked(table.columns(), spareWords)) : null);
     }
 
-    private Indexes sort(int copy, int shard) {
+    /** A null goes before every word but the least possible, so no two rows' order depends on which others there are. */
+    private static long[] withNullsFirst(WordColumn column) {
+        long[] words = column.words();
+        if (column.nulls() != null) {
+            long least = Long.MAX_VALUE;
+            for (int row = 0; row < words.length; row++) {
+                least = column.isNull(row) ? least : Math.min(least, words[row]);
+            }
+            for (int row = 0; row < words.length; row++) {
+                words[row] = column.isNull(row) ? Math.min(least, least - 1) : words[row];
+            }
+        }
+        return words;
+    }
+
+    private Indexes sort(int shard) {
         RadixSorter sorter = new RadixSorter(reader.size());
         if (table.orderColumn() >= 0) {
-            WordColumn column = reader.values(table.orderColumn());
-            sorter.sortBy(column.words(), column.nulls());
+            sorter.sortBy(withNullsFirst(reader.values(table.orderColumn())), null);
         }
         sorter.sortBy(keysIn(copy), null);
         int[] order = sorter.order();
@@ -81,18 +120,18 @@ final class ShardPacker {
         return new Indexes(new BlockedOrder(order), groups, twins, sorter.words());
     }
 
-    private long[] keysIn(int copy) {
+    private long[] keysIn(int keyed) {
         WordColumn[] columns = new WordColumn[table.columns()];
         for (int column = 0; column < columns.length; column++) {
-            columns[column] = keys.reads(copy, column) ? reader.values(column) : null;
+            columns[column] = keys.reads(keyed, column) ? reader.values(column) : null;
         }
-        return keys.of(copy, new ColumnarRows(reader.size(), columns));
+        return keys.of(keyed, new ColumnarRows(reader.size(), columns));
     }
 
     private Map<Integer, TwinIndex> twinsInOtherCopies(int[] order, int shard) {
         Map<Integer, TwinIndex> twins = new HashMap<>();
         for (int other = 1; other < table.copies(); other++) {
-            ShardDistribution distribution = ShardDistribution.of(spec, keysIn(other), order, shard, 0);
+            ShardDistribution distribution = ShardDistribution.of(spec, keysIn(other), order, position -> shard);
             twins.put(other, new TwinIndex(distribution.counts(), distribution.positions()));
         }
         return Map.copyOf(twins);

@@ -1,10 +1,12 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.WordHash;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 
 /**
  * An array of a shard. It is made on the heap, and {@link LayoutStorage} may move it to a mapped file before anybody else
@@ -45,6 +47,13 @@ final class StoredBytes implements Serializable {
         } else {
             mapped.copy(offset, to, at, count);
         }
+    }
+
+    /** For an array that has not been moved. */
+    long checksum() {
+        var sum = new CRC32C();
+        sum.update(onHeap);
+        return WordHash.route(sum.getValue());
     }
 
     /** Null once the array has been moved. */

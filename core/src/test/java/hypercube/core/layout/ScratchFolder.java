@@ -39,7 +39,7 @@ public final class ScratchFolder implements LayoutStorage.Host {
         return folder.resolve("file-" + names.incrementAndGet());
     }
 
-    long spareBytes() {
+    public long spareBytes() {
         return spareBytes.get();
     }
 

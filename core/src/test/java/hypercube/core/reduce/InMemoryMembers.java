@@ -2,7 +2,6 @@ package hypercube.core.reduce;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.KeyedShard;
@@ -12,7 +11,6 @@ import hypercube.core.layout.LocalLayout;
 import hypercube.core.layout.LocalLayout.TableSummary;
 import hypercube.core.layout.ScratchFolder;
 import hypercube.core.layout.ShardAssignment;
-import hypercube.core.tile.ColumnarRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,7 +20,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -199,7 +196,8 @@ final class InMemoryMembers implements AutoCloseable {
     private List<LocalLayout> build(int from, int to, List<int[]> scanners) {
         var spec = layout.spec().withTables(layout.spec().tables().subList(from, to));
         return onEach(member -> {
-                    var scans = new Scans(member, layout.tables().subList(from, to), scanners.subList(from, to));
+                    var scans =
+                            new InMemoryScans(member, layout.tables().subList(from, to), scanners.subList(from, to));
                     var storage = new LayoutStorage(scratch);
                     storages.add(storage);
                     return new LayoutBuilder(
@@ -239,42 +237,5 @@ final class InMemoryMembers implements AutoCloseable {
         var started = IntStream.range(0, assignment.members()).mapToObj(start).toList();
         return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
                 .thenApply(all -> started.stream().map(CompletableFuture::join).toList());
-    }
-
-    private final class Scans implements LayoutBuilder.Host {
-        private final int member;
-        private final List<TestTable> tables;
-        private final List<int[]> scanners;
-
-        Scans(int member, List<TestTable> tables, List<int[]> scanners) {
-            this.tables = tables;
-            this.member = member;
-            this.scanners = scanners;
-        }
-
-        @Override
-        public MemoryQueue workspace() {
-            return new MemoryQueue(Long.MAX_VALUE);
-        }
-
-        @Override
-        public int[] splits(int table) {
-            return IntStream.range(0, scanners.get(table).length)
-                    .filter(split -> scanners.get(table)[split] == member)
-                    .toArray();
-        }
-
-        @Override
-        public void scan(int table, int split, Consumer<ColumnarRows> chunks) {
-            tables.get(table).chunks(split).forEach(chunks);
-        }
-
-        @Override
-        public long[] keys(int table, int copy, ColumnarRows rows) {
-            return IntStream.range(0, rows.size())
-                    .mapToObj(row -> TestTable.decode(rows.columns()[TestTable.FIRST_KEY + copy], row, false))
-                    .mapToLong(TestTable::keyWord)
-                    .toArray();
-        }
     }
 }
