@@ -101,7 +101,7 @@ class StandingLayoutTest {
         layOut();
         sql("INSERT INTO hops VALUES (70000, 1, 2)");
         awaitVersion(latest());
-        assertEquals(2 * (HOPS + 1), layoutRowsOfANight(PATHS));
+        assertEquals(2, layoutRowsOfANight(PATHS));
         sql("INSERT INTO hops VALUES (70007, 1, 3)");
         long laidOut = latest();
         awaitVersion(laidOut);

@@ -53,11 +53,10 @@ private[spark] object AppendedRows {
 
   /** None if a laid-out row has been changed or deleted, or if a column has. */
   def between(laidOut: TableCopies, grown: TableSnapshot): Option[AppendedRows] = {
-    def shape(table: TableSnapshot) = table.name -> table.columns.map(column => column.name -> column.dataType)
     val added = grown.rows - laidOut.table.rows
     val isSmall = added >= 0 && added <= laidOut.table.rows / MostOfTheTable
     for {
-      (before, now) <- laidOut.table.relation.zip(grown.relation) if isSmall && shape(laidOut.table) == shape(grown)
+      (before, now) <- laidOut.table.relation.zip(grown.relation) if isSmall && laidOut.table.isShapedLike(grown)
       // The earlier version cannot be read if it has expired.
       (version, files) <- Try(
         RowOrigins

@@ -79,13 +79,24 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   /** Lets the donor go, for a layout that may never be built. */
   def forgoDonation(): Unit = takeDonation().foreach(_.close())
 
-  /** Starts to build it for no query, unless it is built or being built. */
+  /** Starts to build it for no query, unless it is built or being built. A building that breaks off is begun again. */
   def buildInBackground(): CompletableFuture[LayoutGeneration] = synchronized {
-    if (isGone) startBuilding(definition.movedRows, isInBackground = current.isEmpty)
-    current.get.copy()
+    if (isGone) startBuilding(definition.movedRows, isInBackground = estate.isEmpty && current.flatMap(built).isEmpty)
+    current.get.exceptionallyComposeAsync(
+      failure =>
+        synchronized(failure.getCause match {
+          case _: BrokenBuildingException if !isRetired && isWorthAwaiting => buildInBackground()
+          case _ => CompletableFuture.failedFuture(failure)
+        }),
+      ClusterLayout.reviewing
+    )
   }
 
   def isBeingBuilt: Boolean = synchronized(current.exists(!_.isDone))
+
+  /** Whether it is being built, and most of its rows are wanted. It is then worth waiting for. */
+  def isBuildingMostOf(wanted: Seq[TableCopies]): Boolean =
+    isBeingBuilt && 2 * definition.rowsSparedFor(wanted) > definition.movedRows
 
   /** Retires it for good, and stops its building. No query may have chosen it. */
   def abandon(): Unit = {
@@ -301,7 +312,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       tries: Int): LayoutGeneration = Try {
     val donor = offered.flatMap(_.donor.readyInTheEnd)
     val holders = predecessor.orElse(donor).toSeq.flatMap(_.executors).filter(roster.isSound)
-    val executors = roster.choose(holders)
+    val best = roster.choose(holders)
+    // Executors that have come since get their shards by a review, which costs less than building all of them again.
+    val executors = donor.map(_.executors).filter(own => own.forall(best.contains)).getOrElse(best)
     if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
     val usable = offered.zip(donor.filter(_.executors == executors))
     if (usable.isEmpty) offered.foreach(_.close())
@@ -310,7 +323,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     taken.foreach(unreported.inherit)
     // A query may be charged for those tables too, so its budget reckons with all.
     if (taken.isDefined) building.rows = definition.movedRows
-    if (isInBackground) generation.takeCost().foreach(unreported.add(_, taken.fold(Set.empty[Int])(_.tables.keySet)))
+    if (isInBackground) generation.takeCost().foreach(unreported.add(_, taken))
     generation
   } match {
     case Success(generation) =>

@@ -64,7 +64,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   /** The sessions of the nights that are running. */
   private var nights = List.empty[SparkSession]
 
-  /** The layouts of operators' nights and of the standing design. A new layout takes its unchanged tables from these. */
+  /** The layouts of operators' nights and of the standing design. A new layout takes or merges its tables from these. */
   private val standing = mutable.WeakHashMap.empty[ClusterLayout, Unit]
 
   /** A standing layout that no batch has chosen or takes tables from, so that its building may be stopped. */
@@ -249,13 +249,12 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
       cluster: ClusterSize,
       conf: HypercubeConf): Either[String, (ClusterLayout, Option[ClusterLayout])] =
     layouts.find(serves(_, wanted, conf)).map(layout => Right(layout -> None)).getOrElse {
-      def usableRows(layout: ClusterLayout) = wanted.flatMap(layout.definition.tableFor).map(_.movedRows).sum
-      // One that is being built is worth waiting for only if most of its rows are wanted.
-      def isAtHand(layout: ClusterLayout) =
-        layout.ready.isDefined || layout.isBeingBuilt && 2 * usableRows(layout) > layout.definition.movedRows
       val donor = synchronized(layouts.filter(standing.contains))
-        .filter(layout => usableRows(layout) > 0 && isAtHand(layout) && layout.definition.magnify == conf.magnify)
-        .maxByOption(layout => usableRows(layout) -> layout.ready.isDefined)
+        .filter(layout => layout.ready.isDefined || layout.isBuildingMostOf(wanted))
+        .map(layout => layout -> layout.definition.rowsSparedFor(wanted))
+        .filter { case (layout, rows) => rows > 0 && layout.definition.magnify == conf.magnify }
+        .maxByOption { case (layout, rows) => rows -> layout.ready.isDefined }
+        .map(_._1)
       LayoutDesigner
         .define(session, keyUses, wanted, cluster, conf, donor.map(_.definition))
         .map(new ClusterLayout(runtime, _) -> donor)

@@ -9,6 +9,7 @@ import hypercube.spark.logical.{TableKey, TableRead, TableSnapshot}
 import hypercube.spark.runtime.{ClusterModel, Magnification}
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.classic.SparkSession
 
 /**
@@ -30,6 +31,9 @@ private[layout] final case class TableCopies(
   def spec: LayoutSpec.Table =
     new LayoutSpec.Table(columns.size, keys.size, orderColumn.flatMap(columnOf).getOrElse(-1))
 
+  /** By copy, its key's word over the layout's columns. */
+  def keyWords: Seq[Expression] = keys.map(_.word(columnOf(_).get))
+
   def copyBy(key: TableKey): Option[Int] = Some(keys.indexOf(key)).filter(_ >= 0)
 
   def serves(read: TableRead): Boolean =
@@ -39,20 +43,34 @@ private[layout] final case class TableCopies(
     table == wanted.table && wanted.columns.forall(columns.contains) && wanted.keys.forall(keys.contains)
 }
 
-/** A table of a layout, with the scan that gives its rows in the same splits every time. */
+/**
+ * A table of a layout, with the scan that gives its rows in the same splits every time.
+ *
+ * @param files if it has them, the scan's last two columns say where each row lies in them
+ * @param merge makes its shards from those of an earlier version, while a layout has that
+ * @param unsurveyedRows how many have been added or removed since the sample was taken
+ */
 private[layout] final case class LaidOutTable(
     copies: TableCopies,
     scan: RDD[ColumnarRows],
     sample: TableSample,
-    census: TableCensus) {
+    census: TableCensus,
+    files: Option[TableFiles] = None,
+    merge: Option[TableMerge] = None,
+    unsurveyedRows: Long = 0) {
   def rows: Long = copies.table.rows
+
+  def spec: LayoutSpec.Table = {
+    val own = copies.spec
+    new LayoutSpec.Table(own.columns, own.copies, own.orderColumn, files.map(_.seeds).orNull)
+  }
 
   /** The rows that are moved to build its copies. */
   def movedRows: Long = rows * copies.keys.size
 
   lazy val bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
     sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
-  }.sum
+  }.sum + files.fold(0L)(_.numberBytes(rows))
 
   /** Brings its rows to the driver, by a Spark job. */
   def collect(): ColumnarRows = {
@@ -95,6 +113,10 @@ private[spark] final case class LayoutDefinition(
   /** The rows that are moved to build it. */
   def movedRows: Long = tables.map(_.movedRows).sum
 
+  /** The same by table, with what an earlier layout gives it. */
+  private[layout] def movedRowsAfter(donation: Option[Donation]): Seq[Long] =
+    tables.indices.map(table => donation.flatMap(_.movedRows(table)).getOrElse(tables(table).movedRows))
+
   /** A forecast of the memory and scratch space that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
 
@@ -105,6 +127,15 @@ private[spark] final case class LayoutDefinition(
   /** The table that was laid out for this wish, or for one that includes it. */
   def tableFor(wish: TableCopies): Option[LaidOutTable] =
     indexOf(wish.table).filter(_ => wasDesignedFor(Seq(wish))).map(tables)
+
+  /** How to merge one of its tables into the version that is wished for. */
+  private[layout] def changeTo(wish: TableCopies): Option[TableChange] =
+    tables.iterator.flatMap(TableChange.between(_, wish)).nextOption()
+
+  /** The rows that a layout for these wishes would not have to move, if it began with this one. */
+  def rowsSparedFor(wishes: Seq[TableCopies]): Long = wishes.flatMap { wish =>
+    tableFor(wish).map(_.movedRows).orElse(changeTo(wish).map(change => change.keptRows * change.copies.keys.size))
+  }.sum
 
   def keysOf(table: TableSnapshot): Seq[TableKey] = indexOf(table).toSeq.flatMap(tables(_).copies.keys)
 

@@ -94,7 +94,7 @@ private[spark] object LayoutDesigner {
   /**
    * Reads the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
    *
-   * @param earlier a layout whose tables are taken as they are if they serve, and whose shards are kept if they still suit
+   * @param earlier a layout whose tables are taken or merged if they serve, and whose shards are kept if they still suit
    */
   def define(
       session: SparkSession,
@@ -105,8 +105,10 @@ private[spark] object LayoutDesigner {
       earlier: Option[LayoutDefinition]): Either[String, LayoutDefinition] = {
     // A table that lost a copy for want of memory gets another chance.
     val known = wanted.map(wish => earlier.flatMap(_.tableFor(wish)).filter(_.copies.serves(wish)))
-    val unknown = wanted.zip(known).collect { case (wish, None) => wish }
-    val surveyed = (if (unknown.isEmpty) Nil else TableSurvey.of(session, unknown, cluster)).iterator
+    val unknown = wanted.zip(known).collect { case (wish, None) =>
+      earlier.flatMap(_.changeTo(wish)).toRight(wish)
+    }
+    val surveyed = TableSurvey.of(session, unknown, cluster).iterator
     val sampled = known.map(_.getOrElse(surveyed.next()))
     def spare(tables: Seq[LaidOutTable]) =
       cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
@@ -116,11 +118,12 @@ private[spark] object LayoutDesigner {
       tables.nonEmpty, {
         val planned = ClusterModel.planned(session).holding(tables.map(_.rows).max)
         val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster, planned.executorLoad)).max)
-        val specs = java.util.List.copyOf(tables.map(_.copies.spec).asJava)
+        val specs = java.util.List.copyOf(tables.map(_.spec).asJava)
         val best = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf))
+        val isContinued = known.exists(_.isDefined) || unknown.exists(_.isRight)
         val spec = earlier
           .map(_.spec)
-          .filter(own => known.exists(_.isDefined) && conf.shards.forall(_ == own.shards) && suits(own, best))
+          .filter(own => isContinued && conf.shards.forall(_ == own.shards) && suits(own, best))
           .fold(best)(_.withTables(specs))
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
         LayoutDefinition(

@@ -80,6 +80,9 @@ private[spark] final class LayoutGeneration(
   /** What its shards take in memory and in files, once it is built. */
   def bytes: Long = size
 
+  /** By shard, once it is built. */
+  def shardDigests: Seq[LocalLayout.ShardDigest] = digests
+
   /** By table, once it is built. */
   def samples: Seq[ColumnarRows] = sampled
 
@@ -116,15 +119,19 @@ private[spark] final class LayoutGeneration(
     watchExecutors()
     open(predecessor, donation.map(_._2))
     for ((offered, donor) <- donation) {
-      askAll[Unit](_ => LayoutCommand.Carry(donor.id, offered.tables))
+      askAll[Unit](_ =>
+        LayoutCommand.Carry(donor.id, offered.tables, offered.merges.transform((_, own) => own.fileNumbers)))
       offered.close()
     }
     val scans = definition.tables.zipWithIndex.filter(_ => placement.lacksShards).map { case (table, number) =>
-      if (donation.exists(_._1.tables.contains(number))) executors.map(_ => TableScan(Array.empty, Map.empty, Nil))
-      else scansOf(table.copies, table.scan)
+      val taken = donation.map(_._1).filter(_.tables.contains(number))
+      taken.fold(Option(table.scan))(_.merges.get(number).flatMap(_.added)) match {
+        case Some(scan) => scansOf(table.copies, scan)
+        case None => executors.map(_ => TableScan(Array.empty, Map.empty, table.copies.keyWords))
+      }
     }
     val inherited = placement.inherited
-    val movedRows = definition.movedRows - donation.fold(0L)(_._1.movedRows) -
+    val movedRows = definition.movedRowsAfter(donation.map(_._1)).sum -
       predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
     if (movedRows > building.mostRows) throw new CostlyBuildingException(movedRows)
     building.rows = movedRows
@@ -452,7 +459,7 @@ private[spark] final class LayoutGeneration(
     val partitions = scan.partitions
     val splits = placement.deal(partitions.length, runtime.scheduler.preferredHosts(scan, _))
     val rdd = MessageSerializer.write(scan)
-    val keys = copies.keys.map(_.word(copies.columnOf(_).get))
+    val keys = copies.keyWords
     splits.map(own => TableScan(rdd, own.map(split => split -> MessageSerializer.write(partitions(split))).toMap, keys))
   }
 }

@@ -51,7 +51,7 @@ private[layout] final class LayoutMember(
   private val reducer = new CompletableFuture[SemiJoinReducer]
   private val measurements = new ConcurrentHashMap[(Long, Int), CompletableFuture[SemiJoinReducer.Sums]]().asScala
   @volatile private var base: LayoutCommand.Build = _
-  @volatile private var carried = Map.empty[Int, CarriedTable]
+  @volatile private var carried = Map.empty[Int, (CarriedTable, Option[Array[Int]])]
 
   /** The member to do without, if the exchange has broken because one could not be reached, or this one's disk has failed. */
   def suspect: Option[PeerAddress] = Try(exchange.broken.getNow(null)).failed.toOption.map(_.getCause).collect {
@@ -94,7 +94,9 @@ private[layout] final class LayoutMember(
   }
 
   def carry(command: LayoutCommand.Carry, donor: LayoutMember): Unit =
-    carried = command.tables.transform((_, theirs) => donor.builtReducer.get.layout.carry(theirs, storage))
+    carried = command.tables.transform { (own, theirs) =>
+      donor.builtReducer.get.layout.carry(theirs, storage) -> command.fileNumbers.get(own)
+    }
 
   def build(
       command: LayoutCommand.Build,
@@ -104,7 +106,8 @@ private[layout] final class LayoutMember(
     val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
     val builder =
       new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, threads, storage, scans)
-    for ((table, shards) <- carried) builder.carry(table, shards)
+    for ((table, (shards, fileNumbers)) <- carried)
+      fileNumbers.fold(builder.carry(table, shards))(builder.merge(table, shards, _))
     val before = earlier.flatMap(_.builtReducer)
     describe(builder, builder.build(before.map(_.layout).toJava, command.inherited, command.shipped), storage) {
       layout =>

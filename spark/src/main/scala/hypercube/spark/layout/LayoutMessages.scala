@@ -39,8 +39,9 @@ object LayoutCommand {
    * Goes to every member before it builds. It takes tables from a generation of another layout, which may then be closed.
    *
    * @param tables by their numbers in this layout, those in the other
+   * @param fileNumbers for those that are to be merged, as in a [[TableMerge]]
    */
-  final case class Carry(donor: Int, tables: Map[Int, Int]) extends LayoutCommand
+  final case class Carry(donor: Int, tables: Map[Int, Int], fileNumbers: Map[Int, Array[Int]]) extends LayoutCommand
 
   /**
    * Answered with a [[BuiltLayout]].

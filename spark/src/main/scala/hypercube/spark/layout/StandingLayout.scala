@@ -53,11 +53,12 @@ final class StandingLayout(
   def hasAppends: Boolean =
     cache.all.exists(layout => layout.ready.isDefined && wanted.exists(wish => layout.appends.to(wish.table).isDefined))
 
-  /** Whether a layout is being built that will have these tables, but for a few appended rows. */
-  def isUnderWay: Boolean = cache.all.exists(layout => layout.isBeingBuilt && hasAllButAppends(layout))
+  /** Whether a layout is being built that will have these tables, or from which most of them can be made. */
+  def isUnderWay: Boolean =
+    cache.all.exists(layout => layout.isBeingBuilt && hasAllButAppends(layout) || layout.isBuildingMostOf(wanted))
 
   /**
-   * Reads the changed tables by a Spark job, and starts to lay them out. The others are kept. Empty if nights leave no
+   * Surveys what has changed by a Spark job, and starts to lay it out. All else is kept. Empty if nights leave no
    * room for it now. The result also completes if the building is stopped because it is no longer wanted.
    *
    * @param takesInAppends whether a table that has only had a few rows appended counts as changed

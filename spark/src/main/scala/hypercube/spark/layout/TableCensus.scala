@@ -26,6 +26,9 @@ private[layout] final case class TableCensus(rows: Long, bytes: Long, keyBytes: 
     if (rows == 0) this else TableCensus(tableRows, scaled(bytes), keyBytes.transform((_, own) => scaled(own)))
   }
 
+  /** Without the keys that are too rare to matter, of which each addition brings more. */
+  def trimmed: TableCensus = copy(keyBytes = keyBytes.toSeq.sortBy(-_._2).take(TableCensus.KeptKeys).toMap)
+
   def and(other: TableCensus): TableCensus = TableCensus(
     rows + other.rows,
     bytes + other.bytes,
@@ -38,6 +41,8 @@ private[layout] object TableCensus {
   /** A key's bytes are then right to a thousandth of its split's. */
   private val SketchSlots = 4096
   private val KeysOfASplit = 128
+
+  private val KeptKeys = 4096
 
   private val DrawnRows = 8192
 

@@ -23,6 +23,11 @@ final case class TableSnapshot(id: String, rows: Long)(
 
   def name: String = relation.fold("computed rows")(own => own.identifier.fold(own.name)(_.name))
 
+  /** Whether the other has the same name, and columns of the same names and types. */
+  def isShapedLike(other: TableSnapshot): Boolean = shape == other.shape
+
+  private def shape = name -> columns.map(column => column.name -> column.dataType)
+
   /** The place among [[columns]] of a column that a scan gives whole. */
   def ordinalOf(column: Attribute): Option[Int] =
     Some(columns.indexWhere(own => own.name == column.name && own.dataType == column.dataType)).filter(_ >= 0)

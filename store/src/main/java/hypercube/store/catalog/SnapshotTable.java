@@ -1,22 +1,29 @@
 package hypercube.store.catalog;
 
 import hypercube.core.error.CodedException;
+import hypercube.spark.logical.DataFile;
+import hypercube.spark.logical.FiledTable;
 import hypercube.store.Store;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.Snapshot;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.connector.catalog.MetadataColumn;
 import org.apache.spark.sql.connector.catalog.SupportsMetadataColumns;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** A snapshot as a read-only Spark table. Two are equal exactly when they are the same data, in any session. */
-record SnapshotTable(Store store, String name, Snapshot snapshot) implements SupportsRead, SupportsMetadataColumns {
+record SnapshotTable(Store store, String name, Snapshot snapshot)
+        implements SupportsRead, SupportsMetadataColumns, FiledTable {
     SnapshotContents contents() {
         return store.onDisk(() -> store.snapshots().read(snapshot));
     }
@@ -54,7 +61,19 @@ record SnapshotTable(Store store, String name, Snapshot snapshot) implements Sup
 
     /** Whether a column that a scan gives is a {@link HiddenColumn}. */
     boolean hides(String column) {
-        return schema().getFieldIndex(column).isEmpty();
+        return schema().getFieldIndex(column).isEmpty() && !column.equals(NumberedRows.NUMBER);
+    }
+
+    @Override
+    public Optional<List<DataFile>> dataFiles() {
+        var files = contents().files().stream().map(file -> new DataFile(file.name(), file.rows()));
+        return NumberedRows.canNumber(schema()) ? Optional.of(files.toList()) : Optional.empty();
+    }
+
+    @Override
+    public Table rowsIn(int[] files) {
+        return new NumberedRows(
+                this, IntStream.of(files).mapToObj(contents().files()::get).toList());
     }
 
     long versionOf(SnapshotContents.File file) {

@@ -1,0 +1,184 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.spark.Hypercube;
+import hypercube.spark.layout.ClusterLayout;
+import hypercube.spark.layout.LayoutCache;
+import hypercube.spark.layout.LayoutGeneration;
+import hypercube.spark.runtime.DriverRuntime;
+import hypercube.store.catalog.VersionCatalog;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.classic.SparkSession;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Draws a history of changes, rollbacks and restarts. After each step the standing layout must have the shards that a building
+ * from the files gives, and the answers of Spark's own joins. {@code -Dseed=N -Dsteps=N} draws another.
+ */
+@Tag("slow")
+@Timeout(1200)
+class MergedHistoriesTest {
+    private static final int DAY = 2000;
+    private static final int DAYS = 12;
+
+    /** They make a fifth of the rows' key heavy, spread a table over several shards, and cut files into several splits. */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "spark.hypercube.eager", "true",
+            "spark.hypercube.shards", "7",
+            "spark.sql.files.maxPartitionBytes", "16k",
+            "spark.sql.shuffle.partitions", "4");
+
+    private static final String PATHS = """
+            SELECT count(*), sum(a.id + b.id), max(b.memo), sum(b._version) FROM hops a
+            JOIN hops b ON a.dst = b.src AND b.ts BETWEEN a.ts AND a.ts + 9 JOIN accounts c ON c.id = a.src
+            WHERE a.id % 7 = 0 AND c.risk % 3 = 1 AND lower(a.kind) <> 'k2'""";
+
+    @TempDir
+    Path home;
+
+    private final Random random = new Random(Long.getLong("seed", 1));
+    private SparkSession session;
+    private int days;
+
+    @AfterEach
+    void stop() {
+        session.stop();
+        SETTINGS.keySet().forEach(System::clearProperty);
+    }
+
+    @Test
+    void everyVersionsShardsAreThoseOfABuildingFromItsFiles() {
+        SETTINGS.forEach(System::setProperty);
+        session = (SparkSession) SessionFactory.embedded(home);
+        sql("CREATE TABLE hops AS " + nextDay());
+        while (days < DAYS) {
+            sql("INSERT INTO hops " + nextDay());
+        }
+        replaceAccounts();
+        long firstVersion = latest();
+        assertEquals(2 * DAYS * DAY + 1000, layoutRowsOfANight());
+        assertEquals(1, standing().definition().spec().heavyKeys().length);
+
+        sql("INSERT INTO hops " + nextDay());
+        sql("DELETE FROM hops WHERE id < " + DAY);
+        replaceAccounts();
+        assertEquals(2 * DAY + 1000, layoutRowsOfANight(), "a night merges by itself");
+        sql("INSERT INTO hops " + nextDay());
+        sql("CALL lay_out()");
+        sql("DELETE FROM hops WHERE id < " + (2 * DAY + 500));
+        sql("CALL lay_out()");
+        assertEquals(2 * DAY + 2 * (DAY - 500), layoutRowsOfANight(), "and reports the merges before it");
+        assertEquals(0, layoutRowsOfANight());
+
+        int steps = Integer.getInteger("steps", 16);
+        int merges = 0;
+        for (int step = 0; step < steps; step++) {
+            String change = change(step, firstVersion);
+            assertEquals(latest(), sql("CALL lay_out()").get(0).getLong(0));
+            ClusterLayout layout = standing();
+            merges += layout.definition().tables().head().merge().isDefined() ? 1 : 0;
+            assertIsAsRebuilt(layout, change);
+            assertEquals(pairwise(PATHS), overTheLayout(PATHS), change);
+            String lookup = "SELECT id, memo, ts FROM hops WHERE dst = %d ORDER BY id, memo".formatted(step);
+            assertEquals(pairwise(lookup), sql(lookup), change);
+        }
+        assertTrue(merges >= steps / 2, merges + " merges");
+    }
+
+    /** The first steps take each kind in turn. */
+    private String change(int step, long firstVersion) {
+        long id = random.nextLong((long) days * DAY);
+        String statement = switch (step < 8 ? step : random.nextInt(10)) {
+            case 0 -> "DELETE FROM hops WHERE id DIV %d = %d".formatted(DAY, id / DAY);
+            case 1 -> "CALL rollback(%d)".formatted(Math.max(firstVersion, latest() - 1 - step % 3));
+            case 2 -> "UPDATE hops SET ts = NULL, memo = '', dst = 3 WHERE id BETWEEN %d AND %d + 40".formatted(id, id);
+            case 3 -> "DELETE FROM hops WHERE id BETWEEN %d AND %d + 700 AND kind = 'K1'".formatted(id, id);
+            case 4 -> "INSERT INTO hops SELECT * FROM hops WHERE id %% 50 = %d".formatted(id % 50);
+            case 5 -> "INSERT INTO accounts VALUES (%d, 1)".formatted(id);
+            case 6 -> {
+                session.stop();
+                session = (SparkSession) SessionFactory.embedded(home);
+                yield "SELECT 'a restart'";
+            }
+            default -> "INSERT INTO hops " + nextDay();
+        };
+        sql(statement);
+        return statement;
+    }
+
+    private String nextDay() {
+        long first = (long) days++ * DAY;
+        return """
+                SELECT id, IF(id %% 5 = 0, 1, pmod(hash(id, 1), 1000)) AS src, nullif(pmod(hash(id, 2), 1000), 9) AS dst,
+                  IF(id %% 41 = 0, NULL, id DIV %d + pmod(hash(id, 3), 20)) AS ts, concat('K', id %% 3, repeat('x', id DIV 9000)) AS kind,
+                  IF(id %% 11 = 0, NULL, hex(hash(id, 4))) AS memo
+                FROM range(%d, %d, 1, 1)""".formatted(DAY, first, first + DAY);
+    }
+
+    private void assertIsAsRebuilt(ClusterLayout layout, String change) {
+        var other = new ClusterLayout(DriverRuntime.of(session.sparkContext()), layout.definition());
+        LayoutGeneration rebuilt = other.buildInBackground().join();
+        assertEquals(rebuilt.shardDigests(), layout.ready().get().shardDigests(), change);
+        assertEquals(rebuilt.tables(), layout.ready().get().tables(), change);
+        other.retire();
+    }
+
+    private ClusterLayout standing() {
+        return asJava(LayoutCache.of(session.sparkContext()).all()).get(0);
+    }
+
+    private List<Row> overTheLayout(String query) {
+        try (var watch = Hypercube.watch(session, estimate -> {})) {
+            List<Row> rows = sql(query);
+            assertTrue(watch.report().estimate().text().contains("Semi-joins over the layout"));
+            return rows;
+        }
+    }
+
+    private List<Row> pairwise(String query) {
+        session.conf().set("spark.hypercube.enabled", false);
+        try {
+            return sql(query);
+        } finally {
+            session.conf().unset("spark.hypercube.enabled");
+        }
+    }
+
+    private long layoutRowsOfANight() {
+        var arguments = Map.of(
+                "queries", Json.write(Map.of("q", PATHS)),
+                "out", home.resolve(UUID.randomUUID().toString()).toString());
+        Row answer = SessionFactory.call(session, "CALL night(:queries, :out)", arguments)
+                .get(0);
+        JsonNode log = Json.read(answer.getString(0), JsonNode.class);
+        assertEquals(1, log.get("complete").asInt(), log::toString);
+        return log.get("layout_rows").asLong();
+    }
+
+    private void replaceAccounts() {
+        sql("CREATE OR REPLACE TABLE accounts AS SELECT id, id + %d AS risk FROM range(1000)".formatted(days));
+    }
+
+    private List<Row> sql(String text) {
+        return SessionFactory.call(session, text, Map.of());
+    }
+
+    private long latest() {
+        return VersionCatalog.of(session).store().latest().orElseThrow().number();
+    }
+}
