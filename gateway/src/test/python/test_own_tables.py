@@ -54,6 +54,7 @@ def test_another_analyst_neither_sees_nor_changes_them(ada, ben):
         "CREATE TABLE piped AS SELECT TRANSFORM (src) USING 'id' FROM edges",
         "CALL share('`ada.l`.watch')",
         "CALL rollback(1)",
+        "CALL compact('edges')",
     ):
         refused(ben, sql, "FORBIDDEN")
     assert "ada.l" not in str(ben.sql("CALL versions()").collect()) + str(ben.sql("SHOW SCHEMAS").collect())

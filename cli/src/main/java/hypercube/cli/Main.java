@@ -34,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             VersionsCommand.class,
             RollbackCommand.class,
+            CompactCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             ExplainCommand.class,

@@ -8,7 +8,6 @@ import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadVersion;
-import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -50,12 +49,12 @@ public record Inventory(
     static Inventory of(List<LoadVersion> versions, VersionHistory history, SnapshotMetadata snapshots)
             throws IOException {
         SortedMap<String, FileChecksum> files = new TreeMap<>();
-        for (Snapshot snapshot : versions.stream()
-                .flatMap(version -> version.tables().values().stream())
-                .distinct()
-                .toList()) {
-            snapshots.addChecksumsForCopy(snapshot, files);
-        }
+        snapshots.addChecksumsForCopy(
+                versions.stream()
+                        .flatMap(version -> version.tables().values().stream())
+                        .distinct()
+                        .toList(),
+                files);
         long latest = versions.get(versions.size() - 1).number();
         Set<Long> present = versions.stream().map(LoadVersion::number).collect(Collectors.toSet());
         List<Long> absent = new ArrayList<>();

@@ -119,12 +119,12 @@ record Loader(VersionPublisher publisher) {
                 SnapshotContents own = written.get(table);
                 Optional<SnapshotContents> old = appendedTo(load, table, tables);
                 SnapshotContents whole = old.isEmpty() ? own : append(load, table, old.get(), own, rescaler);
-                tables.put(table, publisher.write(transaction, whole, number));
+                tables.put(table, publisher.write(transaction, whole, old.map(any -> tables.get(table)), number));
             }
             return true;
         };
         return publisher
-                .publish(transaction, load.conditions(), revision)
+                .publish(transaction, written.keySet(), load.conditions(), revision)
                 .orElseThrow()
                 .version();
     }

@@ -45,6 +45,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
     }
 
     private NavigableSet<String> neededFiles() throws IOException {
+        var finder = snapshots.fileFinder();
         Set<Snapshot> seen = new HashSet<>();
         NavigableSet<String> files = new TreeSet<>();
         Deque<LoadVersion> versions = new ArrayDeque<>(readableOrBorrowed());
@@ -54,7 +55,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
             try {
                 for (Snapshot snapshot : version.tables().values()) {
                     if (!seen.contains(snapshot)) {
-                        files.addAll(snapshots.filesOf(snapshot));
+                        files.addAll(finder.apply(snapshot));
                         seen.add(snapshot);
                     }
                 }

@@ -2,7 +2,9 @@ package hypercube.store;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.table.Compaction;
 import hypercube.store.table.DataFileWriter;
+import hypercube.store.table.FileCopier;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.TableTraits;
 import hypercube.store.version.LoadTransaction;
@@ -19,7 +21,8 @@ import org.apache.spark.sql.types.StructType;
 
 /**
  * What one statement does to one table, from the version that it read until it is published. The table must then be as
- * the statement found it, but for two cases. Inserted rows go on top of any others. And a statement that looks at one row
+ * the statement found it, but for three cases. Inserted rows go on top of any others. A {@link Compaction} applies to the
+ * files that are left. And a statement that looks at one row
  * at a time keeps its work when rows have been appended meanwhile, and is run again over just those.
  */
 public final class TableDraft {
@@ -45,6 +48,7 @@ public final class TableDraft {
     private Optional<Snapshot> base = Optional.empty();
     private Optional<SnapshotContents> found = Optional.empty();
     private Optional<SnapshotContents> replacement = Optional.empty();
+    private Optional<Compaction> compaction = Optional.empty();
     private Effect effect = Effect.NONE;
     private boolean joins;
     private Optional<TableChangeSummary> summary = Optional.empty();
@@ -125,6 +129,17 @@ public final class TableDraft {
         effect = Effect.REWRITE;
     }
 
+    /** Merges the table's small files. Its rows and their versions stay as they are. */
+    public void compact(SparkSession spark) {
+        SnapshotContents table = found.orElseThrow();
+        try {
+            var copier = new FileCopier(spark, publisher.snapshots());
+            compaction = Optional.of(Compaction.of(table, copier, writer(spark, table.schema())));
+        } catch (IOException failure) {
+            throw publisher.disk().unavailable(failure);
+        }
+    }
+
     /** Begins a run of the statement over a version's tables. */
     void startAt(Map<String, Snapshot> tables) throws IOException {
         Optional<SnapshotContents> now = contentsIn(tables);
@@ -135,6 +150,7 @@ public final class TableDraft {
             replacement = Optional.empty();
             effect = Effect.NONE;
         }
+        compaction = Optional.empty();
         tablesRead.clear();
         base = snapshotIn(tables);
         found = now;
@@ -144,15 +160,17 @@ public final class TableDraft {
     boolean applyTo(Map<String, Snapshot> tables, long number) throws IOException {
         Optional<SnapshotContents> before = contentsIn(tables);
         boolean isBlindInsert = effect == Effect.INSERT && !tablesRead.contains(name.toString());
-        if (!snapshotIn(tables).equals(base) && !(isBlindInsert && hasSameColumns(before))) {
+        if (!snapshotIn(tables).equals(base)
+                && !((isBlindInsert || compaction.isPresent()) && hasSameColumns(before))) {
             return false;
         }
         Optional<SnapshotContents> after = (effect == Effect.REPLACE ? replacement : before)
-                .map(table -> table.without(removed).followedBy(added));
+                .map(table -> table.without(removed).followedBy(added))
+                .map(table -> compaction.map(merged -> merged.applyTo(table)).orElse(table));
         if (after.isEmpty()) {
             tables.remove(name.toString());
         } else if (!after.equals(before)) {
-            tables.put(name.toString(), publisher.write(transaction, after.get(), number));
+            tables.put(name.toString(), publisher.write(transaction, after.get(), snapshotIn(tables), number));
             requireWithinAllowance(tables);
         }
         summary = Optional.of(TableChangeSummary.of(name, before, after));

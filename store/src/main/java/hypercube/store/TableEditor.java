@@ -7,8 +7,10 @@ import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionPin;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -17,6 +19,9 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 /** Publishes the versions that come from no files: a statement's, and a rollback's. */
 record TableEditor(VersionPublisher publisher) {
     private static final int MOST_RUNS = 10;
+
+    /** A statement that has lost a race holds the others up for so many times its longest run, at most. */
+    private static final int RUNS_IN_A_TURN = 3;
 
     Receipt change(
             TableName table, PublishConditions conditions, BiConsumer<TableDraft, Optional<VersionPin>> statement)
@@ -27,7 +32,13 @@ record TableEditor(VersionPublisher publisher) {
         }
         try (LoadTransaction transaction = publisher.begin()) {
             var draft = new TableDraft(publisher, transaction, table);
+            Set<String> changed = Set.of(table.toString());
+            long longestNanos = 0;
             for (int run = 0; run < MOST_RUNS; run++) {
+                if (run > 0) {
+                    transaction.turn().claim(changed, Duration.ofNanos(RUNS_IN_A_TURN * longestNanos));
+                }
+                long began = System.nanoTime();
                 try (VersionPin base = publisher.pins().pinLatest().orElse(null)) {
                     draft.startAt(base == null ? Map.of() : base.version().tables());
                     try {
@@ -39,7 +50,8 @@ record TableEditor(VersionPublisher publisher) {
                                 .orElseThrow(() -> ExceptionUtils.<RuntimeException>asRuntimeException(failure));
                     }
                 }
-                Optional<Receipt> receipt = publisher.publish(transaction, conditions, draft::applyTo);
+                longestNanos = Math.max(longestNanos, System.nanoTime() - began);
+                Optional<Receipt> receipt = publisher.publish(transaction, changed, conditions, draft::applyTo);
                 if (receipt.isPresent()) {
                     return receipt.get().repeated()
                             ? receipt.get()
@@ -75,7 +87,7 @@ record TableEditor(VersionPublisher publisher) {
                 publisher.snapshots().verifier().requireSound(contents.files(), contents.schema());
             }
             return publisher
-                    .publish(transaction, conditions, (tables, next) -> {
+                    .publish(transaction, wanted.keySet(), conditions, (tables, next) -> {
                         tables.keySet().removeIf(goesBack);
                         tables.putAll(wanted);
                         return true;

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -43,10 +44,16 @@ record VersionPublisher(
         return check(conditions, history.latestByListing());
     }
 
-    /** Empty if the revision cannot be applied to the latest version. */
-    Optional<Receipt> publish(LoadTransaction transaction, PublishConditions conditions, Revision revision)
+    /**
+     * Empty if the revision cannot be applied to the latest version.
+     *
+     * @param changed the tables for which it waits its turn
+     */
+    Optional<Receipt> publish(
+            LoadTransaction transaction, Set<String> changed, PublishConditions conditions, Revision revision)
             throws IOException {
         for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
+            transaction.turn().giveWay(changed);
             history.latestByListing();
             try (VersionPin base = pins.pinLatest().orElse(null)) {
                 long latest = base == null ? 0 : base.version().number();
@@ -75,9 +82,14 @@ record VersionPublisher(
         throw new CodedException(ErrorCode.LIMIT_REACHED, "Too many loads are racing; try again later.");
     }
 
-    /** Writes a table's metadata for the version that is about to be published. */
-    Snapshot write(LoadTransaction transaction, SnapshotContents table, long number) throws IOException {
-        return snapshots.write(transaction.folder(), table.publishedAs(transaction.id(), number));
+    /**
+     * Writes a table's metadata for the version that is about to be published.
+     *
+     * @param predecessor the table's snapshot among those that the {@link Revision} was given, if it builds on that
+     */
+    Snapshot write(LoadTransaction transaction, SnapshotContents table, Optional<Snapshot> predecessor, long number)
+            throws IOException {
+        return snapshots.write(transaction.folder(), table.publishedAs(transaction.id(), number), predecessor);
     }
 
     /** The key is looked up after the latest version, so a repeat is never taken for a conflict with itself. */

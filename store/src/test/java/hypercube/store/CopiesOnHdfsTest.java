@@ -131,7 +131,8 @@ class CopiesOnHdfsTest {
         var history = new VersionHistory(it.disk());
         var leases = new Leases(it.disk(), Duration.ofMinutes(5));
         try (var load = new LoadTransaction(it.disk(), history, leases)) {
-            var snapshot = snapshots.write(load.folder(), new SnapshotContents(table.schema(), files));
+            var snapshot =
+                    snapshots.write(load.folder(), new SnapshotContents(table.schema(), files), Optional.empty());
             assertTrue(load.publish(new LoadVersion(
                     version,
                     load.id(),

@@ -6,6 +6,7 @@ import hypercube.store.table.SnapshotContents;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,8 @@ class LargeSnapshotTest {
                         file.checksum(),
                         1))
                 .toList();
-        var large = snapshots.write("data/" + file.load(), new SnapshotContents(small.schema(), files));
+        var large =
+                snapshots.write("data/" + file.load(), new SnapshotContents(small.schema(), files), Optional.empty());
         var read = new Store(it.disk(), Duration.ofMinutes(5))
                 .snapshots()
                 .read(large)

@@ -9,17 +9,22 @@ import hypercube.core.error.ErrorCode;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
 import hypercube.store.version.VersionHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rival acts after a statement has run, and before it publishes. */
 class StatementRacesTest {
@@ -40,7 +45,7 @@ class StatementRacesTest {
     @Test
     void anUpdateCatchesUpWithAnAppend() throws IOException {
         Receipt saved = race("UPDATE t SET n = n + 1", 2, () -> {
-            it.append("t=" + it.csv("k,n\n3,0\n"));
+            appendOutOfTurn(it.csv("k,n\n3,0\n"));
             it.store().expire(ONLY_THE_LATEST);
         });
         assertEquals(4, saved.version().number());
@@ -81,8 +86,61 @@ class StatementRacesTest {
         assertFails(
                 ErrorCode.TABLE_CHANGED,
                 "changed nothing",
-                () -> race("TRUNCATE TABLE t", 100, () -> it.append("t=" + more)));
+                () -> race("TRUNCATE TABLE t", 100, () -> appendOutOfTurn(more)));
         assertEquals(List.of("[14]"), it.rows("SELECT count(*) FROM t"));
+    }
+
+    /** The feed's second append begins during the statement's second run, which ends once that append has queued. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = n + 1",
+                "UPDATE t SET n = 1 WHERE k IN (SELECT id FROM range(9))",
+                "MERGE INTO t USING (FROM range(9)) s ON t.k = s.id WHEN MATCHED THEN UPDATE SET n = 1",
+                "INSERT OVERWRITE t SELECT k, 1 FROM t"
+            })
+    void aFeedWaitsForAStatementThatItHasOvertaken(String sql) {
+        var queued = new CompletableFuture<Void>();
+        var feed = new Store(
+                Interrupted.disk(it.disk(), (call, proceed) -> {
+                    Object answer = proceed.call();
+                    if (call.startsWith("touch[leases/turn-")) {
+                        queued.complete(null);
+                    }
+                    return answer;
+                }),
+                Duration.ofMinutes(5));
+        LoadSpec late = Fixture.request(LoadSpec.Mode.APPEND, null, "t=" + it.csv("k,n\n4,0\n"));
+        List<CompletableFuture<LoadVersion>> waiting = new ArrayList<>();
+        Receipt saved = race(sql, 2, () -> {
+            if (runs == 1) {
+                it.append("t=" + it.csv("k,n\n3,0\n"));
+            } else {
+                waiting.add(CompletableFuture.supplyAsync(
+                        () -> feed.load(it.spark(), late), load -> new Thread(load).start()));
+                CompletableFuture.anyOf(queued, waiting.get(0)).join();
+                it.replace("other=" + it.csv("x\n1\n"));
+            }
+        });
+        assertEquals(2, runs);
+        assertEquals(
+                List.of(4L, 5L),
+                List.of(saved.version().number(), waiting.get(0).join().number()));
+        assertEquals(List.of("[1,1]", "[2,1]", "[3,1]", "[4,0]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void theTurnOfADeadStatementLapses() throws IOException {
+        var neverRenewed = new Leases(
+                Interrupted.disk(
+                        it.disk(),
+                        (call, proceed) ->
+                                Thread.currentThread().getName().equals("hypercube-leases") ? null : proceed.call()),
+                Duration.ofSeconds(1));
+        try (var dead = new LoadTransaction(it.disk(), new VersionHistory(it.disk()), neverRenewed)) {
+            dead.turn().claim(Set.of("t"), Duration.ofDays(1));
+            assertEquals(2, it.append("t=" + it.csv("k,n\n3,0\n")).number());
+        }
     }
 
     @Test
@@ -180,6 +238,17 @@ class StatementRacesTest {
         assertEquals(
                 List.of("[2,3]"), restored.rows("SELECT (SELECT count(*) FROM t VERSION AS OF 1), count(*) FROM t"));
         restored.assertTidy();
+    }
+
+    /** As if every turn had lapsed. */
+    private void appendOutOfTurn(Path file) {
+        Interrupted seesNoTurn = (call, proceed) -> call.equals("list[leases]")
+                ? it.disk().list("leases").stream()
+                        .filter(lease -> !lease.name().startsWith("turn-"))
+                        .toList()
+                : proceed.call();
+        new Store(Interrupted.disk(it.disk(), seesNoTurn), Duration.ofMinutes(5))
+                .load(it.spark(), Fixture.request(LoadSpec.Mode.APPEND, null, "t=" + file));
     }
 
     private Backup backupAt(String name) {

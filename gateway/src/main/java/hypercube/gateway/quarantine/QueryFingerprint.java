@@ -34,7 +34,7 @@ public record QueryFingerprint(String hash, boolean executes, boolean isStatemen
             "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain|explain_batch)|explain_analyze|show|run)\\s*+\\(");
 
     private static final Pattern STATEMENT = Pattern.compile("(?i)\\s*+(SET|RESET|USE|CREATE|ALTER|DROP|DECLARE"
-            + "|CALL\\s++(\\w++\\.)*+((?<keyed>load|change|rollback|backup)|generate|restore|copy_result))\\b");
+            + "|CALL\\s++(\\w++\\.)*+((?<keyed>load|change|compact|rollback|backup)|generate|restore|copy_result))\\b");
 
     /** The other calls follow, cancel or manage work, and must never be refused. A night enters its queries one by one. */
     private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+CALL\\b");

@@ -43,7 +43,7 @@ public final class LayoutFollower {
     /** An operator's change that is under way would soon outdate a rebuild, but a feed may always have one. */
     private static final Duration LONGEST_WAIT_FOR_CHANGES = Duration.ofSeconds(30);
 
-    private static final Set<String> CHANGES = Set.of("load", "change", "rollback");
+    private static final Set<String> CHANGES = Set.of("load", "change", "compact", "rollback");
 
     /** @param version the latest that the layout was seen to have exactly */
     public record Status(long version, long bytes) {}

@@ -57,6 +57,12 @@ final class ChangeProcedures {
                     List.of(required("version", LongType), optional("name", StringType), KEY, IF_VERSION, ID),
                     ChangeProcedures::rollBack),
             new Procedure(
+                    "compact",
+                    "Merges a table's small files. No row becomes new, and appends may go on.",
+                    ANALYST,
+                    List.of(required("name", StringType), KEY, IF_VERSION, ID),
+                    ChangeProcedures::compact),
+            new Procedure(
                     "share",
                     "Lets everybody read one of the caller's tables or views, or with false no longer.",
                     ANALYST,
@@ -174,6 +180,15 @@ final class ChangeProcedures {
                 call.serverContext().requireRoomToDelete(call.user());
             }
             statement.applyTo(draft, call.session());
+        });
+    }
+
+    private static ProcedureResult compact(ProcedureCall call) throws ParseException {
+        return change(call, "COMPACT " + call.text("name"), named(call), true, draft -> {
+            if (draft.found().filter(found -> found.traits().view() == null).isEmpty()) {
+                throw call.bad("name", "must be that of a table, which %s is not".formatted(draft.name()));
+            }
+            draft.compact(call.session());
         });
     }
 

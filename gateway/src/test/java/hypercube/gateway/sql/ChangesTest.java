@@ -68,6 +68,23 @@ class ChangesTest {
     }
 
     @Test
+    void compactionMakesNoRowNew() {
+        String since =
+                "SINCE VERSION %d SELECT count(*), sum(a.id) FROM t a JOIN t b ON a.id = b.id + 1".formatted(first + 1);
+        assertEquals("[4,38]", rows(since));
+        assertEquals("[%d,false,t,12,12,3,1]".formatted(first + 3), rows("CALL compact('T', key => 'tidy')"));
+        assertEquals(
+                "[%d,true,null,null,null,null,null]".formatted(first + 3), rows("CALL compact('t', key => 'tidy')"));
+        assertEquals("[0,4] [1,4] [2,4]", rowsByVersion());
+        assertEquals("[4,38]", rows(since));
+        assertRefused(ErrorCode.BAD_OPTION, "that of a table", "CALL compact('missing')");
+        assertRefused(ErrorCode.VERSION_CONFLICT, "latest version", "CALL compact('t', if_version => 1)");
+        rows("CREATE VIEW uncompacted AS FROM t");
+        assertRefused(ErrorCode.BAD_OPTION, "that of a table", "CALL compact('uncompacted')");
+        rows("DROP VIEW uncompacted");
+    }
+
+    @Test
     void droppingADayTouchesOnlyItsFiles() {
         assertEquals("[%d,false,t,12,8,1,0]".formatted(first + 3), rows("DELETE FROM t WHERE day < 1"));
         assertEquals("[%d,false,t,8,7,1,1]".formatted(first + 4), rows("DELETE FROM t WHERE id % 100 = 5"));

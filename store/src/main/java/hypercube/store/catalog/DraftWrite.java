@@ -23,7 +23,7 @@ import org.apache.spark.sql.types.StructType;
 /**
  * Writes a statement's rows. A failure needs no tidying here, since the draft's transaction owns the files.
  *
- * @param groupedBy a column whose values must come one after another, since each has files of its own
+ * @param groupedBy a column whose values must come one after another, since each has row groups of its own
  * @param committed gets the files once all are written
  */
 record DraftWrite(

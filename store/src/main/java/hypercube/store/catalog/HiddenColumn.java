@@ -8,7 +8,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 
-/** A column that every table has beside its own, and that {@code SELECT *} leaves out. It has one value in each file. */
+/** A column that every table has beside its own, and that {@code SELECT *} leaves out. It has one value in each row group. */
 record HiddenColumn(String name, DataType dataType, String comment) implements MetadataColumn {
     static final HiddenColumn VERSION =
             new HiddenColumn("_version", DataTypes.LongType, "The version that added the row");

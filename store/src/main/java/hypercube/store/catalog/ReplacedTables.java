@@ -2,7 +2,7 @@ package hypercube.store.catalog;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.FileSlice;
 import hypercube.store.version.LoadVersion;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -61,9 +61,9 @@ public final class ReplacedTables {
     }
 
     private static boolean hasOnlyRowsAfter(SnapshotTable table, long since) {
-        List<SnapshotContents.File> files = table.contents().files();
+        List<FileSlice> slices = table.contents().slices();
         return table.snapshot().rows() > 0
-                && files.stream().allMatch(file -> file.rows() == 0 || table.versionOf(file) > since);
+                && slices.stream().allMatch(slice -> slice.rows() == 0 || table.versionOf(slice) > since);
     }
 
     /** An old manifest that is damaged or was given up must not stop a query that does not need it. */

@@ -3,6 +3,7 @@ package hypercube.store.catalog;
 import hypercube.store.table.ColumnBounds;
 import hypercube.store.table.DecodedSizes;
 import hypercube.store.table.FilePartitions;
+import hypercube.store.table.FileSlice;
 import hypercube.store.table.ParquetReaderFactories;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SplitPlanner;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -138,9 +140,9 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
             return new Size(
                     OptionalLong.empty(),
                     OptionalLong.empty(),
-                    ScannedExtremes.of(areBoundsSound(table) ? files() : List.of()));
+                    ScannedExtremes.of(areBoundsSound(table) ? slices() : List.of()));
         }
-        long rows = files().stream().mapToLong(SnapshotContents.File::rows).sum();
+        long rows = slices().stream().mapToLong(FileSlice::rows).sum();
         long guessed = rows * Math.max(1, readSchema.defaultSize());
         boolean mayBeBroadcast = rows <= SQLConf.get().autoBroadcastJoinThreshold() / Long.BYTES;
         return new Size(
@@ -199,9 +201,14 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         int cores = SparkSession.active().sparkContext().defaultParallelism();
         Set<String> unchecked =
                 table.store().onDisk(() -> table.store().snapshots().verifier().requireSound(files, table.schema()));
-        var tasks = SplitPlanner.of(files, cores, SQLConf.get().filesMaxPartitionBytes());
+        List<FileSlice> slices = slicesOf(files);
+        boolean readsVersions = hiddenColumns().exists(column -> column.name().endsWith(HiddenColumn.VERSION.name()));
+        var tasks = SplitPlanner.of(
+                readsVersions ? slices : FileSlice.joined(slices),
+                cores,
+                SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
-        Function<SnapshotContents.File, InternalRow> hidden = hiddenValues();
+        Function<FileSlice, InternalRow> hidden = hiddenValues();
         Arrays.setAll(
                 partitions,
                 index -> table.store()
@@ -212,14 +219,30 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     /** The files that may have a row which passes the hints. */
     List<SnapshotContents.File> files() {
+        return slices().stream()
+                .map(FileSlice::file)
+                .collect(Collectors.toMap(
+                        SnapshotContents.File::name, file -> file, (first, same) -> first, LinkedHashMap::new))
+                .values()
+                .stream()
+                .toList();
+    }
+
+    private List<FileSlice> slices() {
+        return slicesOf(table.contents().files());
+    }
+
+    /** Those of the files' slices that may have such a row. */
+    private List<FileSlice> slicesOf(List<SnapshotContents.File> files) {
         String version = HiddenColumn.VERSION.nameIn(table.schema());
         List<Filter> ofVersion = hints.stream()
                 .filter(hint -> List.of(hint.references()).contains(version))
                 .toList();
-        return table.contents().files().stream()
-                .filter(file -> hints.stream().allMatch(file.bounds()::mayPass))
-                .filter(file -> ofVersion.stream()
-                        .allMatch(hint -> ColumnBounds.constant(version, table.versionOf(file))
+        return files.stream()
+                .flatMap(file -> file.slices().stream())
+                .filter(slice -> hints.stream().allMatch(slice.bounds()::mayPass))
+                .filter(slice -> ofVersion.stream()
+                        .allMatch(hint -> ColumnBounds.constant(version, table.versionOf(slice))
                                 .mayPass(hint)))
                 .toList();
     }
@@ -234,17 +257,17 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
         return columnsThat(table::hides);
     }
 
-    private Function<SnapshotContents.File, InternalRow> hiddenValues() {
+    private Function<FileSlice, InternalRow> hiddenValues() {
         StructType hidden = hiddenColumns();
         if (hidden.isEmpty()) {
-            return file -> InternalRow.empty();
+            return slice -> InternalRow.empty();
         }
         Map<String, Integer> numbers = new HashMap<>();
         table.contents().files().forEach(file -> numbers.put(file.name(), numbers.size()));
-        return file -> new GenericInternalRow(Arrays.stream(hidden.fieldNames())
+        return slice -> new GenericInternalRow(Arrays.stream(hidden.fieldNames())
                 .map(name -> name.endsWith(HiddenColumn.FILE.name())
-                        ? (Object) numbers.get(file.name())
-                        : (Object) table.versionOf(file))
+                        ? (Object) numbers.get(slice.file().name())
+                        : (Object) table.versionOf(slice))
                 .toArray());
     }
 

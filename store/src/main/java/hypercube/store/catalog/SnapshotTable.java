@@ -4,6 +4,7 @@ import hypercube.core.error.CodedException;
 import hypercube.spark.logical.DataFile;
 import hypercube.spark.logical.FiledTable;
 import hypercube.store.Store;
+import hypercube.store.table.FileSlice;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.Snapshot;
 import java.util.HashMap;
@@ -50,8 +51,10 @@ record SnapshotTable(Store store, String name, Snapshot snapshot)
         Map<String, String> properties = new HashMap<>(
                 Map.of("hypercube.snapshot", snapshot.metadata(), "hypercube.rows", Long.toString(snapshot.rows())));
         try {
-            long newest =
-                    contents().files().stream().mapToLong(this::versionOf).max().orElse(0);
+            long newest = contents().slices().stream()
+                    .mapToLong(this::versionOf)
+                    .max()
+                    .orElse(0);
             properties.put("hypercube.newest", Long.toString(newest));
         } catch (CodedException unknown) {
             // A damaged manifest of another version must not stop a query that does not ask for _version.
@@ -76,8 +79,8 @@ record SnapshotTable(Store store, String name, Snapshot snapshot)
                 this, IntStream.of(files).mapToObj(contents().files()::get).toList());
     }
 
-    long versionOf(SnapshotContents.File file) {
-        return store.onDisk(() -> store.snapshots().versionOf(file));
+    long versionOf(FileSlice slice) {
+        return store.onDisk(() -> store.snapshots().versionOf(slice));
     }
 
     @Override

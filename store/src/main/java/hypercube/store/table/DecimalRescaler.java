@@ -1,22 +1,12 @@
 package hypercube.store.table;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
-import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.connector.read.InputPartition;
-import org.apache.spark.sql.connector.read.PartitionReaderFactory;
-import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.StructType;
 
@@ -32,18 +22,6 @@ public final class DecimalRescaler {
 
     /** By the old files' names. A load that has lost a race rewrites only what the winner has added. */
     private final Map<String, List<SnapshotContents.File>> rewritten = new HashMap<>();
-
-    private record Task(InputPartition file, long version) implements Serializable {
-        List<SnapshotContents.File> run(PartitionReaderFactory readers, DataFileWriter job) throws IOException {
-            try (var rows = readers.createReader(file);
-                    var writer = new RollingFileWriter(job)) {
-                while (rows.next()) {
-                    writer.add(rows.get(), version);
-                }
-                return writer.commit().files();
-            }
-        }
-    }
 
     /** @param folder the load's own */
     public DecimalRescaler(SparkSession spark, SnapshotMetadata snapshots, StoreDisk disk, String folder) {
@@ -76,31 +54,13 @@ public final class DecimalRescaler {
     }
 
     private void rewrite(SnapshotContents old, StructType wider) throws IOException {
-        Set<String> unchecked = snapshots.verifier().requireSound(old.files(), old.schema());
-        List<Task> tasks = new ArrayList<>();
-        for (SnapshotContents.File file : old.files()) {
-            var whole = List.of(new SplitPlanner.RowGroupRange(file, 0, file.bytes()));
-            tasks.add(new Task(
-                    FilePartitions.of(snapshots, tasks.size(), whole, any -> InternalRow.empty(), unchecked),
-                    snapshots.versionOf(file)));
-        }
-        PartitionReaderFactory readers =
-                ParquetReaderFactories.of(spark, wider, wider, new StructType(), new Filter[0]);
-        DataFileWriter job = DataFileWriter.of(spark, wider, old.bytes(), disk, folder);
-        List<List<SnapshotContents.File>> written = JavaSparkContext.fromSparkContext(spark.sparkContext())
-                .parallelize(tasks, Math.max(1, tasks.size()))
-                .map(task -> task.run(readers, job))
-                .collect();
-        for (int at = 0; at < tasks.size(); at++) {
-            SnapshotContents.File file = old.files().get(at);
-            long rows = new SnapshotContents(wider, written.get(at)).rows();
-            if (rows != file.rows()) {
-                throw new CodedException(
-                        ErrorCode.CORRUPT_STORE,
-                        "The file %s gave %,d rows, not %,d. Restore it, or load its table again."
-                                .formatted(snapshots.pathOf(file), rows, file.rows()));
-            }
-            rewritten.put(file.name(), written.get(at));
+        List<List<SnapshotContents.File>> written = new FileCopier(spark, snapshots)
+                .copy(
+                        old.files().stream().map(List::of).toList(),
+                        old.schema(),
+                        DataFileWriter.of(spark, wider, old.bytes(), disk, folder));
+        for (int at = 0; at < written.size(); at++) {
+            rewritten.put(old.files().get(at).name(), written.get(at));
         }
     }
 }

@@ -22,11 +22,14 @@ import org.apache.iceberg.io.PositionOutputStream;
  *
  * @param seal what each file must match; empty if the snapshot has no {@link SnapshotSeal}
  * @param seen gains the checksum of each file that is read or written
+ * @param fetched gains the bytes of each file that is read
  */
 @SuppressWarnings("serial") // It never leaves the driver.
-record DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal, Map<String, FileChecksum> seen) implements FileIO {
+record DiskFileIO(
+        StoreDisk disk, Map<String, FileChecksum> seal, Map<String, FileChecksum> seen, Map<String, byte[]> fetched)
+        implements FileIO {
     DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal) {
-        this(disk, seal, new ConcurrentHashMap<>());
+        this(disk, seal, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 
     /** The disk's own failure. Iceberg throws other {@link UncheckedIOException}s for bytes that it cannot parse. */
@@ -44,15 +47,22 @@ record DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal, Map<String, Fi
 
     @Override
     public InputFile newInputFile(String location) {
+        return new InMemoryInputFile(location, verified(nameOf(location)));
+    }
+
+    byte[] verified(String name) {
+        return fetched.computeIfAbsent(name, this::fetch);
+    }
+
+    private byte[] fetch(String name) {
         try {
-            String name = nameOf(location);
             byte[] bytes = read(name);
             FileChecksum found = FileChecksum.of(bytes);
             if (!seal.isEmpty() && !found.confirms(seal.getOrDefault(name, FileChecksum.UNKNOWN))) {
                 throw new IllegalStateException(name + " fails its checksum");
             }
             seen.put(name, found);
-            return new InMemoryInputFile(location, bytes);
+            return bytes;
         } catch (IOException failure) {
             throw new ReadFailure(failure);
         }

@@ -18,21 +18,21 @@ public final class FilePartitions {
     private FilePartitions() {}
 
     /**
-     * @param hidden gives a file's values of the constant columns
+     * @param hidden gives a slice's values of the constant columns
      * @param unchecked the sound files whose checksum files are wrong
      */
     public static FilePartition of(
             SnapshotMetadata snapshots,
             int index,
             List<SplitPlanner.RowGroupRange> ranges,
-            Function<SnapshotContents.File, InternalRow> hidden,
+            Function<FileSlice, InternalRow> hidden,
             Set<String> unchecked)
             throws IOException {
         List<PartitionedFile> files = new ArrayList<>();
         for (SplitPlanner.RowGroupRange range : ranges) {
             Path path = snapshots.pathOf(range.file());
             files.add(new PartitionedFile(
-                    hidden.apply(range.file()),
+                    hidden.apply(range.slice()),
                     SparkPath.fromPath(
                             unchecked.contains(range.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
                     range.start(),

@@ -22,15 +22,24 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 
-/** One task's files. It begins another when a file is full, or when a row comes from another version than the last. */
+/**
+ * One task's files. It begins another row group when a row comes from another version than the last, and another file when
+ * one is full. New rows share no file with older ones, since their version is not known before it is published.
+ */
 final class RollingFileWriter implements DataWriter<InternalRow> {
     /** Within one HDFS block, so that a whole file is on each machine that has its start. */
     private static final long FILE_BYTES = 120 << 20;
+
+    /** A scan that reads versions parses the file's footer once for each of its parts. */
+    static final int MOST_PARTS = 128;
 
     private static final long ROW_GROUP_BYTES = 32 << 20;
     private static final int ROWS_BETWEEN_CHECKS = 1024;
 
     record Written(List<SnapshotContents.File> files) implements WriterCommitMessage {}
+
+    /** The rows of one version, up to this many in the file. */
+    private record Run(long version, long endRow) {}
 
     private final DataFileWriter job;
     private final Configuration configuration;
@@ -46,6 +55,7 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
     private String name;
     private long version;
     private long rows;
+    private final List<Run> endedRuns = new ArrayList<>();
 
     RollingFileWriter(DataFileWriter job) {
         this.job = job;
@@ -92,9 +102,13 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
                     "A table cannot hold a malformed VARIANT, or one that is nested too deeply to be read. Leave out its row.");
         }
         try {
-            if (out == null || addedIn != version) {
+            if (out == null || addedIn != version && !takesPart(addedIn)) {
                 finishFile();
                 beginFile(addedIn);
+            } else if (addedIn != version) {
+                RowWriterBuilder.endRowGroup(writer);
+                endedRuns.add(new Run(version, rows));
+                version = addedIn;
             }
             writer.write(row);
             if (++rows % ROWS_BETWEEN_CHECKS == 0) {
@@ -113,10 +127,17 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
         }
     }
 
+    private boolean takesPart(long addedIn) {
+        return version != SnapshotContents.File.OF_ITS_LOAD
+                && addedIn != SnapshotContents.File.OF_ITS_LOAD
+                && endedRuns.size() + 1 < MOST_PARTS;
+    }
+
     private void beginFile(long addedIn) throws IOException {
         name = job.folder() + "/" + UUID.randomUUID() + ".parquet";
         version = addedIn;
         rows = 0;
+        endedRuns.clear();
         whole = new FileChecksum.Sink();
         out = new FSDataOutputStream(new TeeOutputStream(disk.create(name), whole), null);
         var builder = new RowWriterBuilder(out)
@@ -147,8 +168,39 @@ final class RollingFileWriter implements DataWriter<InternalRow> {
                 rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
         FileChecksum checksum =
                 whole.checksum().takenFrom(DiskChecksums.of(disk).identity(name));
+        endedRuns.add(new Run(version, rows));
+        long newest = endedRuns.stream().mapToLong(Run::version).max().orElseThrow();
         files.add(new SnapshotContents.File(
-                name, rows, bytes, starts, ColumnBounds.of(rowGroups, job.schema()), checksum, version));
+                name,
+                rows,
+                bytes,
+                starts,
+                ColumnBounds.of(rowGroups, job.schema()),
+                checksum,
+                newest,
+                endedRuns.size() == 1 ? List.of() : partsOf(rowGroups)));
         finishedBytes += bytes;
+    }
+
+    private List<SnapshotContents.Part> partsOf(List<BlockMetaData> rowGroups) {
+        List<SnapshotContents.Part> parts = new ArrayList<>();
+        int group = 0;
+        long row = 0;
+        for (Run run : endedRuns) {
+            int firstGroup = group;
+            long firstRow = row;
+            while (row < run.endRow()) {
+                row += rowGroups.get(group++).getRowCount();
+            }
+            if (row != run.endRow()) {
+                throw new IllegalStateException("A row group of %s has the rows of two versions".formatted(name));
+            }
+            parts.add(new SnapshotContents.Part(
+                    run.version(),
+                    row - firstRow,
+                    group - firstGroup,
+                    ColumnBounds.of(rowGroups.subList(firstGroup, group), job.schema())));
+        }
+        return parts;
     }
 }

@@ -1,6 +1,10 @@
 package hypercube.store.table;
 
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.parquet.column.ParquetProperties;
@@ -29,6 +33,25 @@ public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, R
             var encodings = (ParquetProperties.Builder) FieldUtils.readField(this, "encodingPropsBuilder", true);
             encodings.withValuesWriterFactory(new CollisionProofDictionary.Factory());
         } catch (IllegalAccessException forbidden) {
+            throw new IllegalStateException(forbidden);
+        }
+    }
+
+    /** Does what Parquet's writer does when a row group is full. It has no public method for that. */
+    static void endRowGroup(ParquetWriter<InternalRow> writer) throws IOException {
+        try {
+            Object records = FieldUtils.readField(writer, "writer", true);
+            MethodUtils.invokeMethod(records, true, "flushRowGroupToStore");
+            MethodUtils.invokeMethod(records, true, "initStore");
+            FieldUtils.writeField(
+                    records,
+                    "recordCountForNextMemCheck",
+                    (long) ParquetProperties.DEFAULT_MINIMUM_RECORD_COUNT_FOR_CHECK,
+                    true);
+        } catch (InvocationTargetException failure) {
+            Throwables.throwIfUnchecked(failure.getCause());
+            throw (IOException) failure.getCause();
+        } catch (ReflectiveOperationException forbidden) {
             throw new IllegalStateException(forbidden);
         }
     }

@@ -2,6 +2,7 @@ package hypercube.store.table;
 
 import hypercube.store.disk.FileChecksum;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +26,8 @@ public record SnapshotContents(StructType schema, List<File> files, TableTraits 
      *
      * @param name relative to the store's folder
      * @param rowGroups the offset of each row group: the places where a scan can be split
-     * @param version the one that added all of its rows, though a later one may have written the file
+     * @param version the one that added its rows, though a later one may have written the file; the newest, if it has parts
+     * @param parts none if one version added all of its rows
      */
     public record File(
             String name,
@@ -34,18 +36,53 @@ public record SnapshotContents(StructType schema, List<File> files, TableTraits 
             List<Long> rowGroups,
             ColumnBounds bounds,
             FileChecksum checksum,
-            long version)
+            long version,
+            List<Part> parts)
             implements Serializable {
         /** In place of a version that is not recorded: that of the load in whose folder the file lies. */
         public static final long OF_ITS_LOAD = 0;
+
+        public File(
+                String name,
+                long rows,
+                long bytes,
+                List<Long> rowGroups,
+                ColumnBounds bounds,
+                FileChecksum checksum,
+                long version) {
+            this(name, rows, bytes, rowGroups, bounds, checksum, version, List.of());
+        }
+
+        /** They cover the file in its order, and each has the rows of one version. */
+        public List<FileSlice> slices() {
+            if (parts.isEmpty()) {
+                return List.of(new FileSlice(this, version, rows, 0, rowGroups.size(), bounds));
+            }
+            List<FileSlice> slices = new ArrayList<>();
+            int group = 0;
+            for (Part part : parts) {
+                slices.add(new FileSlice(this, part.version, part.rows, group, group + part.rowGroups, part.bounds));
+                group += part.rowGroups;
+            }
+            return slices;
+        }
 
         public String load() {
             return name.split("/")[1];
         }
 
-        File addedIn(long number) {
-            return new File(name, rows, bytes, rowGroups, bounds, checksum, number);
+        File with(FileChecksum other, long number) {
+            return other.equals(checksum) && number == version
+                    ? this
+                    : new File(name, rows, bytes, rowGroups, bounds, other, number, parts);
         }
+    }
+
+    /** The next row groups of a file, whose rows one version added. The components' names are part of the stored format. */
+    public record Part(long version, long rows, int rowGroups, ColumnBounds bounds) implements Serializable {}
+
+    public List<FileSlice> slices() {
+        return files.stream().flatMap(file -> file.slices().stream()).toList();
     }
 
     public long rows() {
@@ -59,13 +96,6 @@ public record SnapshotContents(StructType schema, List<File> files, TableTraits 
                 .collect(Collectors.toMap(File::name, File::checksum));
     }
 
-    /** The versions that are recorded, by the files' names. */
-    Map<String, Long> versions() {
-        return files.stream()
-                .filter(file -> file.version != File.OF_ITS_LOAD)
-                .collect(Collectors.toMap(File::name, File::version));
-    }
-
     public Set<String> fileNames() {
         return files.stream().map(File::name).collect(Collectors.toSet());
     }
@@ -77,7 +107,9 @@ public record SnapshotContents(StructType schema, List<File> files, TableTraits 
     /** Records the version for the rows that this load adds. */
     public SnapshotContents publishedAs(String load, long number) {
         return with(files.stream()
-                .map(file -> file.version == File.OF_ITS_LOAD && file.load().equals(load) ? file.addedIn(number) : file)
+                .map(file -> file.version == File.OF_ITS_LOAD && file.load().equals(load)
+                        ? file.with(file.checksum, number)
+                        : file)
                 .toList());
     }
 

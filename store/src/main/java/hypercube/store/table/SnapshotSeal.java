@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Two properties in a snapshot's metadata file: the checksum of every other file that the snapshot needs, and that of the
- * metadata file itself. No row can be read without this file, so the checksums cannot be lost while the rows are read.
+ * Two properties in a snapshot's metadata file: the checksum of every other file that the snapshot needs, unless a {@link
+ * FileList} has it, and that of the metadata file itself. No row can be read without this file, so the checksums cannot be lost while the rows are read.
  */
 final class SnapshotSeal {
     private static final String FILES = "hypercube.file-checksums";

@@ -12,8 +12,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,8 @@ public final class Leases {
         private final String file;
         private final Future<?> renewal;
         private boolean closed;
+        private long renewedSinceNanos = System.nanoTime();
+        private long renewedForNanos = Long.MAX_VALUE;
 
         private Lease(String file) {
             long periodMillis = term.toMillis() / RENEWALS_PER_TERM;
@@ -66,9 +70,16 @@ public final class Leases {
                     renewer.scheduleWithFixedDelay(this::renew, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
         }
 
+        /** From now on, it is renewed for only so long. */
+        synchronized void renewFor(Duration length) {
+            renewedSinceNanos = System.nanoTime();
+            renewedForNanos = length.toNanos();
+            renew();
+        }
+
         private synchronized void renew() {
             try {
-                if (!closed) {
+                if (!closed && System.nanoTime() - renewedSinceNanos < renewedForNanos) {
                     disk.touch(file);
                 }
             } catch (IOException | RuntimeException failure) {
@@ -86,6 +97,11 @@ public final class Leases {
                 LOG.warn("Cannot delete the lease {}; it will lapse", disk.path(file), failure);
             }
         }
+    }
+
+    /** The same claims, but those that it takes lapse sooner after this process. */
+    Leases withTermAtMost(Duration most) {
+        return new Leases(disk, term.compareTo(most) < 0 ? term : most, renewer);
     }
 
     Lease take(String subject) throws IOException {
@@ -132,8 +148,14 @@ public final class Leases {
 
     /** Whether there is a claim on the subject. Costs one listing if there is none. */
     boolean claimed(String subject) throws IOException {
-        return disk.list(FOLDER).stream().anyMatch(entry -> entry.name().startsWith(subject + "."))
-                && subjects().contains(subject);
+        return !claimedAmong(subject::equals).isEmpty();
+    }
+
+    /** Those of the claimed subjects that pass a test. Costs one listing if there is none. */
+    List<String> claimedAmong(Predicate<String> test) throws IOException {
+        return disk.list(FOLDER).stream().anyMatch(entry -> test.test(StringUtils.substringBefore(entry.name(), ".")))
+                ? subjects().stream().filter(test).toList()
+                : List.of();
     }
 
     /** The subjects that are claimed now. Deletes the claims that have lapsed. */

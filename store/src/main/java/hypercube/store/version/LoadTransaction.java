@@ -28,11 +28,13 @@ public final class LoadTransaction implements AutoCloseable {
     private final VersionHistory history;
     private final String id = UUID.randomUUID().toString();
     private final Leases.Lease lease;
+    private final PublishTurn turn;
     private boolean mayBePublished;
 
     public LoadTransaction(StoreDisk disk, VersionHistory history, Leases leases) throws IOException {
         this.disk = disk;
         this.history = history;
+        this.turn = new PublishTurn(leases, id);
         this.lease = leases.take(LOADING + id);
         try {
             for (String folder : List.of(VersionHistory.VERSIONS, DRAFTS + "/" + id, folder())) {
@@ -91,6 +93,11 @@ public final class LoadTransaction implements AutoCloseable {
         String folder = DRAFTS + "/" + id + "/files";
         disk.makeFolder(folder);
         return folder;
+    }
+
+    /** It ends with the transaction. */
+    public PublishTurn turn() {
+        return turn;
     }
 
     public String id() {
@@ -155,6 +162,7 @@ public final class LoadTransaction implements AutoCloseable {
     /** Removes what is certainly not needed. Whatever stays is collected later. */
     @Override
     public void close() {
+        turn.close();
         try (lease) {
             if (!mayBePublished) {
                 disk.delete(folder());

@@ -24,7 +24,10 @@ class SplitPlannerTest {
                             index -> file(index, 1 + random.nextInt(30), 10 + random.nextInt(1 << random.nextInt(24))))
                     .toList();
             List<String> read = new ArrayList<>();
-            for (var task : SplitPlanner.of(files, 1 + random.nextInt(100), 1 + random.nextInt(1 << 27))) {
+            for (var task : SplitPlanner.of(
+                    files.stream().flatMap(file -> file.slices().stream()).toList(),
+                    1 + random.nextInt(100),
+                    1 + random.nextInt(1 << 27))) {
                 task.forEach(range -> range.file().rowGroups().stream()
                         .filter(start -> range.start() <= start && start < range.end())
                         .forEach(start -> read.add(range.file().name() + "@" + start)));
@@ -43,7 +46,8 @@ class SplitPlannerTest {
     void tasksFillTheCoresEvenly(int files, int rowGroups, long groupBytes, int cores) {
         var tasks = SplitPlanner.of(
                 IntStream.range(0, files)
-                        .mapToObj(index -> file(index, rowGroups, groupBytes))
+                        .mapToObj(index ->
+                                file(index, rowGroups, groupBytes).slices().get(0))
                         .toList(),
                 cores,
                 128 << 20);
