@@ -80,7 +80,7 @@ class CompactionTest {
         it.store().backUp(Optional.empty(), backup);
         Fixture restored = Fixture.at(folder.resolve("restored").toString(), folder);
         restored.store().restore(backup, Optional.empty());
-        it.disk().delete(".");
+        it.disk().delete("data");
         restored.change("t", "INSERT INTO t VALUES (13)");
         assertRows(restored, 1, 2, 3, 4, 11, 13);
         assertEquals(6, restored.throughIceberg("t").distinct().count(), "no list names the old folder");
