@@ -18,7 +18,7 @@ import tables
 
 def add_options(parser):
     parser.add_argument("--query", default="01", help="a reference query's prefix, or a file (default: 01)")
-    parser.add_argument("--faults", nargs="+", choices=machine.SIGNALS, default=list(machine.SIGNALS))
+    parser.add_argument("--faults", nargs="+", choices=machine.FAULTS, default=list(machine.SIGNALS))
     parser.add_argument("--at", nargs="+", type=int, default=[25, 50, 80], metavar="PERCENT")
     parser.add_argument("--warm-up", metavar="PREFIX", help="a shorter query to run after each fault, to save time")
     machine.add_options(parser)

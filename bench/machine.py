@@ -1,16 +1,20 @@
-"""Killing and freezing whole machines: those of a local cluster by signal, and real ones by the user's commands."""
+"""Killing, freezing and slowing machines: those of a local cluster by signal, and real ones by the user's commands."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+import threading
+from pathlib import Path
 
 SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
+FAULTS = (*SIGNALS, "crawl")
 VICTIMS = ("worker", "namenode", "gateway")
 
 
 def add_options(parser):
-    parser.add_argument("--strike", metavar="COMMAND", help="with --connect: run as `COMMAND kill|freeze KIND [GATEWAY]`")
+    parser.add_argument("--strike", metavar="COMMAND", help="with --connect: run as `COMMAND FAULT KIND [GATEWAY]`")
     parser.add_argument("--revive", metavar="COMMAND", help="with --connect: brings it back, and waits until it serves")
 
 
@@ -39,7 +43,7 @@ class LocalMachine:
     def __init__(self, system, kind):
         self.system, self.kind = system, kind
         self.processes = system.run("cluster", "status", "--wait")["processes"]
-        self.name = None
+        self.name = self.crawl = None
 
     def strike(self, fault, gateway=None):
         """`gateway` is the address of the busiest, if that is known."""
@@ -50,9 +54,45 @@ class LocalMachine:
             chosen = max(holders, key=lambda p: (p["leader"], p["address"] == (gateway or "").split(":")[0]))
         self.name = chosen["machine"]
         supervisor = next(p for p in self.processes if p["machine"] == self.name and p["role"] == "node")
-        os.killpg(supervisor["pid"], SIGNALS[fault])
+        if fault == "crawl":
+            self.crawl = Crawl(next(p for p in self.processes if p["machine"] == self.name and p["role"] == "worker"))
+        else:
+            os.killpg(supervisor["pid"], SIGNALS[fault])
 
     def revive(self):
+        if self.crawl:
+            self.crawl.end()
         if self.name:
             self.system.run("cluster", "stop", self.name)
             self.system.run("cluster", "up")
+
+
+class Crawl:
+    """Pauses a worker's executor for 0.9 s of every second, and likewise each of its successors."""
+
+    def __init__(self, worker: dict) -> None:
+        self._worker = worker["pid"]
+        self._ended = threading.Event()
+        self._thread = threading.Thread(target=self._run)
+        self._thread.start()
+
+    def end(self) -> None:
+        self._ended.set()
+        self._thread.join()
+
+    def _run(self) -> None:
+        while not self._ended.is_set() and threading.main_thread().is_alive():
+            children = self._children()
+            for number, seconds in ((signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)):
+                for pid in children:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, number)
+                self._ended.wait(seconds)
+
+    def _children(self) -> list[int]:
+        children = []
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError):
+                if int(stat.read_text().rpartition(")")[2].split()[1]) == self._worker:
+                    children.append(int(stat.parent.name))
+        return children

@@ -1,7 +1,7 @@
 """A night's batch, timed from the command's start to its end, against DuckDB and --pairwise, and under faults.
 
 With --kill, a machine dies when half of the results are out. That night is also held against one on a cluster that
-lacked a machine from the start.
+lacked a machine from the start. With --crawl, one more night has a worker's executor paused 90% of the time instead.
 """
 
 import collections
@@ -31,6 +31,7 @@ def add_options(parser):
     parser.add_argument("--loads-beside", action="store_true", help="keep loading transfers while the night runs")
     parser.add_argument("--query-beside", metavar="PREFIX", help="keep asking this reference query, such as 11")
     parser.add_argument("--kill", nargs="+", choices=machine.VICTIMS, default=[], help="whose machine dies halfway")
+    parser.add_argument("--crawl", action="store_true", help="with --kill worker, also slow that worker down instead")
     parser.add_argument("--no-calm", action="store_true", help="with --kill, leave out the nights without a kill")
     parser.add_argument("--unshared", action="store_true", help="also time the night with --no-share")
     parser.add_argument("--cpu-each", action="store_true", help="also hold each query's CPU time against DuckDB's")
@@ -50,6 +51,8 @@ def measure(options, record):
         sys.exit("--cpu-each needs DuckDB, and an embedded store of its own.")
     if not WORKLOADS[options.workload].newest_day:
         sys.exit(f"The {options.workload} night has no newest_day in workloads.py. Add one, or use `bench/run race`.")
+    if options.crawl and "worker" not in options.kill:
+        sys.exit("--crawl is held against a dead worker, so it needs --kill worker.")
     with engine.opened(options) as system:
         nights = Nights(system, options, record)
         ours = alternate(nights, options) if options.kill else {"night": nights.time("night")}
@@ -57,6 +60,8 @@ def measure(options, record):
             for victim in options.kill:
                 label = f"time, {victim}'s machine killed / one smaller"
                 record.ratio(label, ours[victim].seconds, ours["smaller"].seconds)
+        if options.crawl:
+            record.ratio("time, worker crawling / killed", ours["crawl"].seconds, ours["worker"].seconds)
 
         victim = options.kill[0] if options.kill else None
         main = ours[victim or "night"]
@@ -93,6 +98,8 @@ def alternate(nights, options):
             absent.revive()
         for victim in options.kill:
             runs[victim].append(nights.time_once(f"kill-{victim}-{number}", victim=victim))
+        if options.crawl:
+            runs["crawl"].append(nights.time_once(f"crawl-{number}", victim="worker", fault="crawl"))
     return {kind: Timing(*zip(*timings)) for kind, timings in runs.items()}
 
 
@@ -139,7 +146,7 @@ class Nights:
         numbers = range(runs or self.options.runs)
         return Timing(*zip(*(self.time_once(f"{name}-{number}", *words, **how) for number in numbers)))
 
-    def time_once(self, name, *words, victim=None, queries=None):
+    def time_once(self, name, *words, victim=None, fault="kill", queries=None):
         folder = self.record.folder / f"batch-{queries or self.options.queries}"
         self._write(folder, queries or self.options.queries)
         if self.options.parallel:
@@ -158,7 +165,7 @@ class Nights:
         with ThreadPoolExecutor() as beside:
             chores = [beside.submit(self._keep_loading, loads, ended)] if self.options.loads_beside else []
             chores += [beside.submit(self._keep_asking, ended)] if self.options.query_beside else []
-            chores += [beside.submit(strike_halfway, doomed, out, ended)] if doomed else []
+            chores += [beside.submit(strike_halfway, doomed, fault, out, ended)] if doomed else []
             try:
                 night = self.system.finish(process)
                 seconds = time.monotonic() - start
@@ -216,10 +223,10 @@ def runs_of(night):
     return [run for query in night["queries"] for run in query["runs"]]
 
 
-def strike_halfway(doomed, out, ended):
+def strike_halfway(doomed, fault, out, ended):
     while not ended.wait(0.2):
         night = json.loads((out / "night.json").read_text()) if (out / "night.json").exists() else None
         if night and 2 * night["complete"] >= len(night["queries"]) > night["complete"]:
-            doomed.strike("kill", statistics.mode(run["gateway"] for run in runs_of(night)))
+            doomed.strike(fault, statistics.mode(run["gateway"] for run in runs_of(night)))
             return
     sys.exit(f"The night in {out} ended before the fault could strike.")
