@@ -63,7 +63,7 @@ public final class JoinStageScheduler {
         boolean isSlow(String executor);
     }
 
-    private final ClusterView cluster;
+    private final StragglerFilter cluster;
     private final FetchGroupQueue groups;
     private final ShuffleAccounting accounting;
     private final OutputPartitionTracker partitions;
@@ -82,10 +82,10 @@ public final class JoinStageScheduler {
     private long reapedMillis;
     private long claimedMillis = -1;
 
-    public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions options, ClusterView cluster) {
+    public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions options, ClusterView host) {
+        this.cluster = new StragglerFilter(host);
         int executors = cluster.executors().size();
         int slots = Math.max(options.slots(), ExposureLimit.fewestPartitions(executors));
-        this.cluster = cluster;
         this.membership = new ClusterMembership(cluster, options.machines());
         this.groups = new FetchGroupQueue(
                 plan, totals, options.slicesPerCell(), options.slots() / Math.max(1, options.machines()));
@@ -175,6 +175,9 @@ public final class JoinStageScheduler {
         }
         TaskAttemptState state = partitions.attempts().computeIfAbsent(attempt, TaskAttemptState::new);
         finishSlice(state);
+        if (cluster.excludes(attempt.executor()) && partition.committed == null && partitions.mayDecline(state)) {
+            return partitions.decline(state);
+        }
         if (partition.owner != null
                 && partition.owner.attempt.execution() != attempt.execution()
                 && !stoppedEarly.contains(partition.owner)) {
@@ -206,6 +209,28 @@ public final class JoinStageScheduler {
     public synchronized List<Slice> extend(TaskAttempt attempt, int most) {
         TaskAttemptState state = partitions.attempts().get(attempt);
         return state == null ? List.of() : assigner.extend(state, most);
+    }
+
+    /**
+     * Takes back the slices of a very slow executor for which the round has waited long enough. Returns the tasks that had
+     * them, which the host must stop and start again. It is to be called about once a second while {@link #hasAttempts}.
+     */
+    public synchronized List<Long> recallFromStraggler() {
+        if (!hasAttempts()) {
+            return List.of();
+        }
+        reap();
+        List<TaskAttemptState> recalled = cluster.review(budget);
+        if (!recalled.isEmpty()) {
+            note("Executor %s is very slow, and is given up for this join"
+                    .formatted(recalled.get(0).executor()));
+            reap(recalled);
+        }
+        return recalled.stream().map(state -> state.attempt.task()).distinct().toList();
+    }
+
+    public synchronized boolean hasAttempts() {
+        return !partitions.attempts().isEmpty();
     }
 
     /** The attempt failed. Its executor keeps the group that it was in. */
@@ -249,6 +274,7 @@ public final class JoinStageScheduler {
      */
     public synchronized void dropped() {
         accounting.renew();
+        cluster.reset();
     }
 
     /** What {@link #dropped} has added to the retry budget since this was last called. The caller answers for it. */
@@ -299,8 +325,11 @@ public final class JoinStageScheduler {
     }
 
     private void reap() {
+        reap(partitions.dead());
+    }
+
+    private void reap(List<TaskAttemptState> dead) {
         reapedMillis = cluster.millis();
-        List<TaskAttemptState> dead = partitions.dead();
         Set<String> executors = cluster.executors();
         membership.review(executors);
         accounting

@@ -100,6 +100,11 @@ record RetryBudget(
         return beyondCover() >= 0;
     }
 
+    /** Whether any loss would still be covered once this executor's rows had been fetched again. */
+    boolean coversAnotherLossAfter(String executor) {
+        return beyondCover() >= 2 * accounting.exposure(executor);
+    }
+
     private long costOfLosing(long exposure) {
         return accounting.costOfLosing(exposure, groups.owedRows() + partitions.arrivingRows());
     }

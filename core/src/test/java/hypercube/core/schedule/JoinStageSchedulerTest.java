@@ -249,6 +249,36 @@ class JoinStageSchedulerTest {
         assertTrue(struck.contains("dear help"));
     }
 
+    @Test
+    void theSlicesThatAStragglerHasBegunGoToOthers() {
+        each(Start.CONCURRENT, round -> {
+            round.host.at(1 + round.random.nextLong(round.workMillis), round.host::slowDown);
+            round.host.watchForStragglers();
+            round.runUnexhausted();
+            note("recall", round.host.recalls > 0);
+        });
+        assertTrue(struck.contains("recall"));
+    }
+
+    @Test
+    void aRecallKeepsThePromisesBesideALoss() {
+        each(round -> {
+            round.host.slowDown();
+            round.host.watchForStragglers();
+            round.strike("kill", 1, () -> round.host.kill(round.random.nextLong(round.workMillis)));
+            round.run();
+        });
+    }
+
+    @Test
+    void nothingIsRecalledFromMachinesThatAreNotKnownToBeSlow() {
+        each(round -> {
+            round.host.watchForStragglers();
+            round.runUnexhausted();
+            assertEquals(0, round.host.recalls);
+        });
+    }
+
     private void note(String what, boolean happened) {
         if (happened) {
             struck.add(what);

@@ -60,6 +60,14 @@ final class SimulatedJoin implements JoinStageScheduler.ClusterView {
         for (int partition = 0; partition < scheduler.partitions(); partition++) {
             new Task(partition);
         }
+        watchForStragglers();
+    }
+
+    private void watchForStragglers() {
+        if (!tasks.isEmpty()) {
+            scheduler.recallFromStraggler().forEach(task -> tasks.get(task).fail());
+            clock.after(1000, this::watchForStragglers);
+        }
     }
 
     void cancel() {

@@ -3,7 +3,6 @@ package hypercube.core.schedule;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +45,6 @@ class SimulatedNightTest {
     }
 
     @Test
-    @KnownIssue(name = "straggler-keeps-begun-slices", failsWith = "the night hangs")
     void aNightOfLongJoinsEndsBesideAVerySlowMachine() {
         assertEquals(Optional.empty(), failureOf(510, UnaryOperator.identity()));
     }

@@ -63,6 +63,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     long fetchedRows;
     int declines;
     int lateClaims;
+    int recalls;
     boolean exhausted;
 
     /** If above 1, tasks ask for runs of up to so many slices. */
@@ -182,6 +183,15 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     /** The first machine takes twenty times as long, and the host knows it. */
     void slowDown() {
         machines.get(0).isSlow = true;
+    }
+
+    /** From now on the host asks once a second for tasks to restart. A restarted one may still ask for work once. */
+    void watchForStragglers() {
+        for (long task : scheduler.recallFromStraggler()) {
+            log.add("%d: task %d is recalled".formatted(now, task));
+            recalls += running.remove(task) == null ? 0 : 1;
+        }
+        at(now + 1000, this::watchForStragglers);
     }
 
     boolean kill(long patienceMillis) {

@@ -1,6 +1,8 @@
 package hypercube.spark.exec.grid
 
 import java.util.BitSet
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.atomic.AtomicBoolean
 
 import scala.collection.mutable
 import scala.concurrent.duration.Deadline
@@ -66,6 +68,7 @@ private[grid] final class TaskRequestHandler(
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   private val readers: ReaderPlacement = new ReaderPlacement(scheduler)
+  private val isWatching = new AtomicBoolean
 
   override def answer(request: DriverRequest): Any = request match {
     case next: DriverRequest.NextSlices if descriptor.isReadAsRdd =>
@@ -97,6 +100,7 @@ private[grid] final class TaskRequestHandler(
             scheduler.holdBack(attempt.task, scheduler.executors - attempt.executor)
           }
           onClaim(fetchMillis)
+          watchForStragglers()
           val isWork = answer.isInstanceOf[SchedulerReply.Work]
           Assignment(answer, if (isWork) joinScheduler.extend(attempt, most - 1).asScala.toArray else Array.empty)
       }
@@ -128,6 +132,15 @@ private[grid] final class TaskRequestHandler(
   }
 
   def takeRenewedRows(): Long = joinScheduler.takeRenewedRows()
+
+  /** A straggler may not ask for a long time. Readers of an RDD are left alone, since they must go where its cells are. */
+  private def watchForStragglers(): Unit = if (!descriptor.isReadAsRdd && !isWatching.getAndSet(true)) {
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute { () =>
+      joinScheduler.recallFromStraggler().forEach(scheduler.restart(_, "Its executor is very slow"))
+      isWatching.set(false)
+      if (joinScheduler.hasAttempts && !scheduler.isStopped) watchForStragglers()
+    }
+  }
 
   /** Spark counts no such failure, so tasks that were refused with it would be started for ever. */
   private def isBlameless(cause: Array[Byte]): Boolean =

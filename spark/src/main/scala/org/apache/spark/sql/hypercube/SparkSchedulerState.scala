@@ -112,6 +112,11 @@ final class SparkSchedulerState(context: SparkContext) {
   def failStage(stage: Int, error: Throwable): Unit = context.dagScheduler
     .taskSetFailed(new TaskSet(Array.empty, stage, 0, 0, null, 0, None), error.toString, Some(error))
 
+  def isStopped: Boolean = context.isStopped
+
+  /** Kills the task. Spark starts it again, and counts no failure. */
+  def restart(task: Long, reason: String): Unit = context.killTaskAttempt(task, interruptThread = true, reason): Unit
+
   def newShuffleId(): Int = context.newShuffleId()
 
   /** Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again. */
