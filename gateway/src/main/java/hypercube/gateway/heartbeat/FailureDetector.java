@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Dismisses an executor that has sent no heartbeat for the time set as the gateway's patience, or for a third of it if
  * a {@link HostProbe} finds its machine silent too. It does not rely on Spark's master, which may have been on the same
- * machine.
+ * machine. It also withdraws an executor that keeps being paused, until the {@link PauseTracker} finds it recovered.
  */
 final class FailureDetector implements DriverPlugin {
     static final ThreadFactory THREADS = new ThreadFactoryBuilder()
@@ -33,6 +33,7 @@ final class FailureDetector implements DriverPlugin {
     private final HeartbeatTracker tracker = new HeartbeatTracker();
     private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
     private SparkMasterClient master;
+    private PauseTracker pauses;
     private Optional<HostProbe> hostProbe;
 
     @Override
@@ -40,6 +41,7 @@ final class FailureDetector implements DriverPlugin {
         NativeCodecs.load();
         master = new SparkMasterClient(spark);
         Duration patience = GatewaySetting.PATIENCE.duration(context.conf());
+        pauses = new PauseTracker(patience);
         hostProbe = GatewaySetting.WITNESS_PORT
                 .find(context.conf())
                 .map(port -> new HostProbe(Integer.parseInt(port), patience.dividedBy(5)));
@@ -56,12 +58,25 @@ final class FailureDetector implements DriverPlugin {
         }
         var beat = (Beat) message;
         ExecutorCpuCounter.add(beat.cpuNanos());
+        switch (pauses.hear(beat.from(), beat.pauses())) {
+            case WITHDRAW -> askers.execute(() -> withdraw(beat.from()));
+            case REPLACE -> askers.execute(() -> master.replaceWithdrawn(beat.from().executor()));
+            case NONE -> {}
+        }
         return tracker.hear(beat);
+    }
+
+    private void withdraw(Address paused) {
+        if (master.withdraw(paused.executor(), "it keeps being paused on " + paused.host())) {
+            pauses.withdrawn(paused);
+        }
     }
 
     private void look() {
         if (master.isThere()) {
-            var look = tracker.look(Set.copyOf(master.executors()));
+            Set<String> executors = Set.copyOf(master.executors());
+            pauses.retain(executors);
+            var look = tracker.look(executors);
             look.overdue().forEach(executor -> dismiss(executor, "it has long been silent"));
             if (hostProbe.isPresent()) {
                 look.suspects().stream()

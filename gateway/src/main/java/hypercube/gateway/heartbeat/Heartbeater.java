@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Heartbeater implements ExecutorPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeater.class);
 
+    private final PauseMeter pauses = PauseMeter.ofThisProcess();
     private PluginContext gateway;
     private Address here;
     private List<File> folders;
@@ -38,6 +39,8 @@ final class Heartbeater implements ExecutorPlugin {
     @Override
     public void init(PluginContext context, Map<String, String> extra) {
         loadCodecsOrLeave();
+        // Nothing has ticked so far, so a wait for the disk would count as a pause.
+        pauses.take();
         var blocks = BlockServer.here();
         gateway = context;
         here = new Address(context.executorID(), blocks.host(), blocks.port());
@@ -47,6 +50,8 @@ final class Heartbeater implements ExecutorPlugin {
                 * HeartbeatTracker.BEAT;
         Executors.newSingleThreadScheduledExecutor(FailureDetector.THREADS)
                 .scheduleWithFixedDelay(this::beat, 0, beatMillis, TimeUnit.MILLISECONDS);
+        Executors.newSingleThreadScheduledExecutor(FailureDetector.THREADS)
+                .scheduleWithFixedDelay(pauses::tick, 0, PauseMeter.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** By now the executor has started, and it has written no shuffle's block yet. */
@@ -97,7 +102,7 @@ final class Heartbeater implements ExecutorPlugin {
             long free = folders.stream().mapToLong(File::getUsableSpace).min().orElseThrow();
             long cpuNanos = ExecutorCpuCounter.nanosOfThisProcess() - reportedCpuNanos;
             reportedCpuNanos += cpuNanos;
-            var news = (Dismissals) gateway.ask(new Beat(here, free, cpuNanos, heard));
+            var news = (Dismissals) gateway.ask(new Beat(here, free, cpuNanos, pauses.take(), heard));
             heard = news.total();
             news.dismissed().forEach(Address::hangUp);
         } catch (Exception e) {

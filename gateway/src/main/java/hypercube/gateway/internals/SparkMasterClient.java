@@ -7,6 +7,7 @@ import org.apache.spark.resource.ResourceProfile;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
+import org.apache.spark.sql.hypercube.WithdrawnExecutors;
 import scala.Option;
 import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
@@ -59,6 +60,15 @@ public record SparkMasterClient(SparkContext spark) {
         backend()
                 .driverEndpoint()
                 .send(new RemoveExecutor(executor, new ExecutorProcessLost(why, Option.empty(), false)));
+    }
+
+    /** The executor counts as lost, but stays alive. False if it was withdrawn before, or if too many are. */
+    public boolean withdraw(String executor, String why) {
+        return WithdrawnExecutors.add(spark, executor, why);
+    }
+
+    public void replaceWithdrawn(String executor) {
+        WithdrawnExecutors.replace(spark, executor);
     }
 
     public void kill(String executor) {

@@ -73,7 +73,7 @@ class HeartbeatTrackerTest {
     }
 
     private Dismissals beat(String executor, long freeBytes, int heard) {
-        return tracker.hear(new Beat(address(executor), freeBytes, 0, heard));
+        return tracker.hear(new Beat(address(executor), freeBytes, 0, new PauseMeter.Reading(0, 0), heard));
     }
 
     private static Address address(String executor) {

@@ -13,7 +13,7 @@ import org.apache.spark.scheduler.{ExecutorDecommissionInfo, TaskSchedulerImpl}
  * The executors that get no more work because of a fault of their machine. Each counts as lost, but stays alive, since its
  * replacement would have the same fault. After a while it is replaced all the same, in case the fault has been mended.
  */
-private[hypercube] object WithdrawnExecutors extends Logging {
+object WithdrawnExecutors extends Logging {
   val LongestStay: FiniteDuration = 10.minutes
 
   /** @param staying those that are not yet being replaced. A process may take longer to end than its successor to start */
@@ -23,8 +23,8 @@ private[hypercube] object WithdrawnExecutors extends Logging {
 
   def of(context: SparkContext): Set[String] = in(context).fold(Set.empty[String])(_.all)
 
-  /** Does nothing if a quarter of the executors have been withdrawn, since the fault is then more likely elsewhere. */
-  def add(context: SparkContext, executor: String, reason: String): Unit =
+  /** Returns false if a quarter of the executors have been withdrawn, since the fault is then more likely elsewhere. */
+  def add(context: SparkContext, executor: String, reason: String): Boolean =
     (context.schedulerBackend, context.taskScheduler) match {
       case (cluster: CoarseGrainedSchedulerBackend, scheduler: TaskSchedulerImpl)
           if admit(context, executor, cluster.getExecutorIds().toSet) =>
@@ -39,7 +39,8 @@ private[hypercube] object WithdrawnExecutors extends Logging {
         CompletableFuture
           .delayedExecutor(LongestStay.toSeconds, TimeUnit.SECONDS)
           .execute(() => replace(context, executor))
-      case _ =>
+        true
+      case _ => false
     }
 
   /** Does nothing unless the executor has been withdrawn. */

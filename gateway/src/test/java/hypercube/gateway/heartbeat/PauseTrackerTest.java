@@ -1,0 +1,133 @@
+package hypercube.gateway.heartbeat;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
+import hypercube.gateway.heartbeat.PauseTracker.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Executors with real meters, on clocks of the test's own. */
+class PauseTrackerTest {
+    private static final long MILLION = 1_000_000;
+
+    private final PauseTracker tracker = new PauseTracker(Duration.ofSeconds(12));
+    private final List<String> verdicts = new ArrayList<>();
+    private final List<Executor> all =
+            Stream.of("a", "b", "c", "d").map(id -> new Executor(id, id)).toList();
+    private final Executor victim = all.get(0);
+
+    @ParameterizedTest
+    @CsvSource({"900, 100, 2", "9000, 1000, 2", "180, 20, 12", "500, 500, 6"})
+    void anExecutorThatKeepsBeingPausedIsWithdrawn(int pausedMillis, int runMillis, int cycles) {
+        repeat(cycles, victim, one -> one.pause(pausedMillis).run(runMillis));
+        assertEquals(List.of("WITHDRAW a"), verdicts);
+    }
+
+    @Test
+    void rarePausesAreSatOutHoweverLong() {
+        repeat(20, victim, one -> one.pause(11_000).run(4000));
+        repeat(100, victim, one -> one.pause(200).run(800));
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void collectionsAreNoPausesEvenOnAStarvedMachine() {
+        repeat(20, victim, one -> one.stall(3000, 300, 3000).run(100));
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void norIsALongLoopThatKeepsTheOtherThreadsAtASafepoint() {
+        repeat(20, victim, one -> one.stall(3000, 3000, 0).run(100));
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void nobodyIsWithdrawnWhileManyArePaused() {
+        for (int cycle = 0; cycle < 20; cycle++) {
+            all.subList(0, 2).forEach(one -> one.pause(900).run(100));
+        }
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void itIsReplacedOnceItRunsSteadilyAndLaterAfterARelapse() {
+        repeat(100, victim, one -> one.pause(900).run(100));
+        victim.run(16_000);
+        assertEquals(List.of("WITHDRAW a"), verdicts);
+        victim.run(3000);
+        assertEquals(List.of("WITHDRAW a", "REPLACE a"), verdicts);
+
+        verdicts.clear();
+        tracker.retain(Set.of("b", "c", "d"));
+        var successor = new Executor("e", "a");
+        repeat(100, successor, one -> one.pause(900).run(100));
+        successor.run(28_000);
+        assertEquals(List.of("WITHDRAW e"), verdicts);
+        successor.run(3000);
+        assertEquals(List.of("WITHDRAW e", "REPLACE e"), verdicts);
+    }
+
+    private static void repeat(int times, Executor executor, Consumer<Executor> cycle) {
+        for (int count = 0; count < times; count++) {
+            cycle.accept(executor);
+        }
+    }
+
+    private final class Executor {
+        private final Address address;
+        private long millis;
+        private long cpuMillis;
+        private long collectorMillis;
+        private long beatMillis;
+        private final PauseMeter meter =
+                new PauseMeter(() -> millis * MILLION, () -> cpuMillis * MILLION, () -> collectorMillis * MILLION);
+
+        Executor(String id, String host) {
+            address = new Address(id, host, 7210);
+            beat();
+        }
+
+        Executor pause(long length) {
+            return stall(length, 0, 0);
+        }
+
+        /** None of its timers runs meanwhile. Afterwards the beat's thread wakes first. */
+        Executor stall(long length, long computed, long collected) {
+            millis += length;
+            cpuMillis += computed;
+            collectorMillis += collected;
+            if (millis - beatMillis >= 500) {
+                beat();
+            }
+            meter.tick();
+            return this;
+        }
+
+        void run(long length) {
+            long tick = PauseMeter.TICK.toMillis();
+            for (long ran = 0; ran < length; ran += tick) {
+                stall(tick, 8 * tick, 0);
+            }
+        }
+
+        private void beat() {
+            beatMillis = millis;
+            Verdict verdict = tracker.hear(address, meter.take());
+            if (verdict != Verdict.NONE) {
+                verdicts.add(verdict + " " + address.executor());
+            }
+            if (verdict == Verdict.WITHDRAW) {
+                tracker.withdrawn(address);
+            }
+        }
+    }
+}
