@@ -4,7 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How fast each executor's cores work on a layout, where 1 is as fast as most. Every member runs every pass on each of its
+ * How fast each executor's cores work on a layout, where 1 is as fast as the fastest third. So where processors differ by a
+ * factor of 2, no member gets over 1.5 times an even share. Every member runs every pass on each of its
  * shards, so the time for a shard can be compared. It is not safe for several threads.
  */
 public final class MemberSpeeds {
@@ -27,7 +28,7 @@ public final class MemberSpeeds {
     /** @param nanosPerShard by executor, over the same passes. All are positive */
     public void measure(Map<String, Double> nanosPerShard) {
         var sorted = nanosPerShard.values().stream().sorted().toList();
-        double usual = sorted.get((sorted.size() - 1) / 2);
+        double usual = sorted.get(Math.min(sorted.size() / 3, (sorted.size() - 1) / 2));
         times.keySet().retainAll(nanosPerShard.keySet());
         nanosPerShard.forEach((executor, nanos) -> times.merge(
                 executor,

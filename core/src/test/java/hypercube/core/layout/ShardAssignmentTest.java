@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,21 @@ class ShardAssignmentTest {
             assertNotEquals(assignment.owner(shard), onOneHost[shard]);
         }
         assertEquals(ShardAssignment.NOBODY, new ShardAssignment(1, 1).deputies(List.of("0"), List.of("x"))[0]);
+    }
+
+    @Test
+    void fastMachinesGetMoreShardsAlsoWhereMostAreSlow() {
+        var speeds = new MemberSpeeds();
+        speeds.measure(IntStream.range(0, 250)
+                .boxed()
+                .collect(Collectors.toMap(String::valueOf, member -> member < 100 ? 1.0 : 2.0)));
+        double[] all = IntStream.range(0, 250)
+                .mapToDouble(member -> speeds.of(String.valueOf(member)))
+                .toArray();
+        assertTrue(WHOLE.isUnbalanced(all));
+        var weighted = ShardAssignment.balanced(owners(WHOLE), all);
+        assertEquals(12, IntStream.range(100, 250).map(weighted::count).max().orElseThrow());
+        assertTrue(IntStream.range(0, 100).allMatch(member -> weighted.count(member) <= 24));
     }
 
     @Test
