@@ -107,10 +107,11 @@ public final class ShardAssignment implements Serializable {
     }
 
     /**
-     * By shard, a member other than its owner, on another host if there is one, or else {@link #NOBODY}. It is chosen by
+     * By shard, a member other than its owner, in another rack or on another host if there is one, or else {@link #NOBODY}. It is chosen by
      * rendezvous hashing, so one member's shards have many deputies, and few change when a member comes or goes.
      *
      * @param names by member, and the same for an executor in every generation
+     * @param hosts by member, its rack, or else its host
      */
     public int[] deputies(List<String> names, List<String> hosts) {
         long[] seeds = names.stream()

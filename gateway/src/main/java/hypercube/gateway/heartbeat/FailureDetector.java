@@ -6,6 +6,7 @@ import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
 import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
 import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.topology.RackTable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +31,7 @@ final class FailureDetector implements DriverPlugin {
             .setNameFormat("heartbeat-%d")
             .build();
 
-    private final HeartbeatTracker tracker = new HeartbeatTracker();
+    private final HeartbeatTracker tracker = new HeartbeatTracker(RackTable.ofThisProcess()::failureDomainOf);
     private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
     private SparkMasterClient master;
     private PauseTracker pauses;
@@ -60,7 +61,8 @@ final class FailureDetector implements DriverPlugin {
         ExecutorCpuCounter.add(beat.cpuNanos());
         switch (pauses.hear(beat.from(), beat.pauses())) {
             case WITHDRAW -> askers.execute(() -> withdraw(beat.from()));
-            case REPLACE -> askers.execute(() -> master.replaceWithdrawn(beat.from().executor()));
+            case REPLACE ->
+                askers.execute(() -> master.replaceWithdrawn(beat.from().executor()));
             case NONE -> {}
         }
         return tracker.hear(beat);

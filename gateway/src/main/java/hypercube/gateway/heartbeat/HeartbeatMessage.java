@@ -17,7 +17,8 @@ sealed interface HeartbeatMessage extends Serializable {
      * @param cpuNanos what its process has used since its last beat
      * @param heard how many dismissals it has been told of; negative if it is new, and need hear of none
      */
-    record Beat(Address from, long freeBytes, long cpuNanos, PauseMeter.Reading pauses, int heard) implements HeartbeatMessage {}
+    record Beat(Address from, long freeBytes, long cpuNanos, PauseMeter.Reading pauses, int heard)
+            implements HeartbeatMessage {}
 
     /** The answer to a beat: the dismissals that are new to it, and how many there have been. */
     record Dismissals(List<Address> dismissed, int total) implements HeartbeatMessage {}

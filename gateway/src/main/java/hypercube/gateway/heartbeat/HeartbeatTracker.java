@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Tracks the executors' heartbeats, and says which executors are suspect or lost. Silence is counted in periodic
@@ -29,6 +30,12 @@ final class HeartbeatTracker {
     private final Map<String, Integer> silentLooks = new HashMap<>();
     private final Map<String, Beat> latest = new HashMap<>();
     private final List<Address> dismissed = new ArrayList<>();
+    private final UnaryOperator<String> failureDomains;
+
+    /** @param failureDomains gives the same name for hosts that may be lost together */
+    HeartbeatTracker(UnaryOperator<String> failureDomains) {
+        this.failureDomains = failureDomains;
+    }
 
     synchronized Dismissals hear(Beat beat) {
         latest.put(beat.from().executor(), beat);
@@ -52,13 +59,25 @@ final class HeartbeatTracker {
         return look;
     }
 
-    /** Whether it is still silent, and nearly all others are not. If many are, the trouble may be here, or may pass. */
+    /**
+     * Whether it is still silent, and nearly all outside its rack are not. If many are, the trouble may be here, or may
+     * pass.
+     */
     synchronized boolean standsOut(String executor) {
-        long silent =
-                silentLooks.values().stream().filter(looks -> looks >= SUSPECT).count();
-        return silentLooks.getOrDefault(executor, 0) >= SUSPECT
-                && silent < silentLooks.size()
-                && silent <= Math.max(1, silentLooks.size() / 4);
+        List<String> silent = silentLooks.keySet().stream()
+                .filter(any -> silentLooks.get(any) >= SUSPECT)
+                .toList();
+        String own = domainOf(executor);
+        long elsewhere =
+                silent.stream().filter(other -> !domainOf(other).equals(own)).count();
+        return silent.contains(executor)
+                && silent.size() < silentLooks.size()
+                && elsewhere < Math.max(1, silentLooks.size() / 4);
+    }
+
+    private String domainOf(String executor) {
+        Beat last = latest.get(executor);
+        return last == null ? executor : failureDomains.apply(last.from().host());
     }
 
     /** Forgets the executor and returns its address, unless it had never sent a heartbeat. */

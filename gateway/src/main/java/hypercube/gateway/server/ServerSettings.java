@@ -2,8 +2,11 @@ package hypercube.gateway.server;
 
 import hypercube.gateway.heartbeat.HeartbeatPlugin;
 import hypercube.gateway.internals.ConnectService;
+import hypercube.gateway.internals.ExecutorRackMapper;
+import hypercube.gateway.topology.RackTable;
 import java.util.Map;
 import org.apache.spark.SparkConf;
+import org.apache.spark.sql.hypercube.OtherRacksFirst;
 
 /** Where a gateway departs from Spark's defaults, unless its file says otherwise. */
 final class ServerSettings {
@@ -38,6 +41,10 @@ final class ServerSettings {
         CONNECT.forEach(conf::setIfMissing);
         if (!conf.get("spark.master", "local").startsWith("local")) {
             conf.set("spark.plugins", HeartbeatPlugin.class.getName() + "," + conf.get("spark.plugins", ""));
+        }
+        if (System.getProperty(RackTable.PROPERTY) != null) {
+            conf.setIfMissing("spark.storage.replication.topologyMapper", ExecutorRackMapper.class.getName());
+            conf.setIfMissing("spark.storage.replication.policy", OtherRacksFirst.class.getName());
         }
         // Spark would count an executor that has hung up as alive for 5 s, in the hope of hearing why it died.
         return ConnectService.hideListener(conf)

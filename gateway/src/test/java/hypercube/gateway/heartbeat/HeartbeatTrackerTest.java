@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,8 @@ class HeartbeatTrackerTest {
     private static final Set<String> ALL = Set.of("a", "b", "c", "d", "e");
     private static final long ROOMY = 1L << 40;
 
-    private final HeartbeatTracker tracker = new HeartbeatTracker();
+    private final Map<String, String> racks = new HashMap<>();
+    private final HeartbeatTracker tracker = new HeartbeatTracker(host -> racks.getOrDefault(host, host));
 
     @BeforeEach
     void hearAll() {
@@ -48,6 +51,15 @@ class HeartbeatTrackerTest {
         looks(HeartbeatTracker.LOOKS, "a", "b", "c");
         assertFalse(tracker.standsOut("e"));
         assertEquals(Set.of("d", "e"), Set.copyOf(looks(1, "a", "b", "c").overdue()));
+    }
+
+    @Test
+    void oneSilentRackStandsOutAndTwoDoNot() {
+        racks.putAll(Map.of("machine-b", "x", "machine-c", "x", "machine-d", "y", "machine-e", "y"));
+        looks(2 * HeartbeatTracker.BEAT, "a", "b", "c");
+        assertTrue(tracker.standsOut("d") && tracker.standsOut("e"));
+        looks(2 * HeartbeatTracker.BEAT, "a");
+        assertFalse(tracker.standsOut("e"));
     }
 
     @Test

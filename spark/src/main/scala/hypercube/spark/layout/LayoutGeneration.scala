@@ -364,7 +364,8 @@ private[spark] final class LayoutGeneration(
     val heirs = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound).toSet
     placement = donor
       .map(_.placement.forAnotherLayout)
-      .getOrElse(ShardPlacement.of(definition.spec.shards, addresses, speeds, predecessor.map(_.placement), heirs))
+      .getOrElse(ShardPlacement
+        .of(definition.spec.shards, addresses, runtime.scheduler.racks, speeds, predecessor.map(_.placement), heirs))
     askAll[Unit] { member =>
       val earlier = predecessor.filter(_ => heirs(executors(member))).map(_.id)
       LayoutCommand.Open(member, addresses, assignment, placement.deputies, definition.heapBytes, earlier)

@@ -11,23 +11,27 @@ import org.apache.spark.sql.hypercube.PeerAddress
 /**
  * Where the shards of one generation of a layout lie, and what its members have from the generation before.
  *
+ * @param racks by executor, for those that have one
  * @param inherited the shards that need not be built, since their owners have them
  * @param shipped those that another member has, and sends whole
  * @param coverSources by shard, a member that has the covering queries' survivors there, if any has
  */
 private[layout] final case class ShardPlacement(
     members: IndexedSeq[PeerAddress],
+    racks: Map[String, String],
     assignment: ShardAssignment,
     inherited: BitSet,
     shipped: BitSet,
     coverSources: Array[Int]) {
 
   /** By shard, the member that backs up the survivors of covering queries. */
-  val deputies: Array[Int] = assignment.deputies(members.map(_.executor).asJava, members.map(_.host).asJava)
+  val deputies: Array[Int] = assignment.deputies(
+    members.map(_.executor).asJava,
+    members.map(member => racks.get(member.executor).fold(member.host)("/" + _)).asJava)
 
   /** The same owners for another layout, none of whose shards is built yet. */
   def forAnotherLayout: ShardPlacement =
-    ShardPlacement(members, assignment, new BitSet, new BitSet, coverSources.map(_ => ShardAssignment.NOBODY))
+    ShardPlacement(members, racks, assignment, new BitSet, new BitSet, coverSources.map(_ => ShardAssignment.NOBODY))
 
   /** Whether the tables must be scanned. */
   def lacksShards: Boolean = inherited.cardinality + shipped.cardinality < assignment.shards
@@ -59,6 +63,7 @@ private[layout] object ShardPlacement {
   def of(
       shards: Int,
       members: IndexedSeq[PeerAddress],
+      racks: Map[String, String],
       speeds: Seq[Double],
       earlier: Option[ShardPlacement],
       trusted: Set[String]): ShardPlacement = {
@@ -78,6 +83,6 @@ private[layout] object ShardPlacement {
     val sources = holders.lazyZip(now(_.deputies(_))).map { (owner, deputy) =>
       if (owner == ShardAssignment.NOBODY) deputy else owner
     }
-    ShardPlacement(members, assignment, inherited, shipped, sources)
+    ShardPlacement(members, racks, assignment, inherited, shipped, sources)
   }
 }

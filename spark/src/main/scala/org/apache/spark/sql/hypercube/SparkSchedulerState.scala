@@ -103,6 +103,10 @@ final class SparkSchedulerState(context: SparkContext) {
     }.toMap
   }
 
+  /** By executor, where Spark has been told of racks. */
+  def racks: Map[String, String] =
+    context.env.blockManager.master.getMemoryStatus.keys.flatMap(id => id.topologyInfo.map(id.executorId -> _)).toMap
+
   /** The preferred location that names an executor. */
   def locationOf(host: String, executor: String): String = ExecutorCacheTaskLocation(host, executor).toString
 
