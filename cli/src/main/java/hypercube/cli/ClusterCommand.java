@@ -55,6 +55,12 @@ final class ClusterCommand {
         Optional<Integer> machines = Optional.empty();
 
         @Option(
+                names = "--racks",
+                paramLabel = "N",
+                description = "Deal the machines to so many racks, named a, b, c...")
+        Optional<Integer> racks = Optional.empty();
+
+        @Option(
                 names = "--cores",
                 paramLabel = "C",
                 description = "Of each executor (default: an equal share, at least 2).")
@@ -70,7 +76,7 @@ final class ClusterCommand {
         void run(Console console) throws Exception {
             cores.ifPresent(value -> settings.put("worker.cores", value));
             memory.ifPresent(value -> settings.put("worker.memory", value));
-            show(LocalCluster.up(home, new LocalClusterOptions(machines, settings), console::note), console);
+            show(LocalCluster.up(home, new LocalClusterOptions(machines, racks, settings), console::note), console);
         }
     }
 

@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
 import org.apache.commons.lang3.reflect.MethodUtils;
 
@@ -39,11 +39,17 @@ final class HdfsConnectionMonitor {
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final ExecutorService askers;
 
-    /** Only one machine at a time. If more are silent, it may be this one that is cut off. */
-    private final AtomicReference<String> lost = new AtomicReference<>();
+    private final UnaryOperator<String> failureDomains;
 
-    /** @param intervals by the port that a connection leads to, how often its machine is asked about while it is open */
-    HdfsConnectionMonitor(Map<Integer, Duration> intervals, HostProbe hostProbe) {
+    /** By address, with its domain. Only one machine or rack at a time: if more are silent, this one may be cut off. */
+    private final Map<String, String> lost = new ConcurrentHashMap<>();
+
+    /**
+     * @param intervals by the port that a connection leads to, how often its machine is asked about while it is open
+     * @param failureDomains gives the same name for addresses that may be lost together
+     */
+    HdfsConnectionMonitor(Map<Integer, Duration> intervals, HostProbe hostProbe, UnaryOperator<String> failureDomains) {
+        this.failureDomains = failureDomains;
         this.intervals = intervals;
         this.look = hostProbe.timeout().dividedBy(LOOKS_IN_TIMEOUT);
         this.hostProbe = hostProbe;
@@ -73,7 +79,7 @@ final class HdfsConnectionMonitor {
                 if (channel.getRemoteAddress() instanceof InetSocketAddress peer
                         && intervals.containsKey(peer.getPort())) {
                     String host = peer.getAddress().getHostAddress();
-                    if (host.equals(lost.get())) {
+                    if (lost.containsKey(host)) {
                         sever(channel);
                     } else if (count % (1 + intervals.get(peer.getPort()).dividedBy(look)) == 0) {
                         askAbout(host);
@@ -88,15 +94,19 @@ final class HdfsConnectionMonitor {
     private void askAbout(String host) {
         if (asking.add(host)) {
             askers.execute(() -> {
-                if (hostProbe.isSilent(host) && lost.compareAndSet(null, host)) {
+                if (hostProbe.isSilent(host) && countAsLost(host, failureDomains.apply(host))) {
                     for (int times = 0; times < MOST_QUESTIONS && hostProbe.isSilent(host); times++) {
                         LockSupport.parkNanos(look.toNanos());
                     }
-                    lost.set(null);
+                    lost.remove(host);
                 }
                 asking.remove(host);
             });
         }
+    }
+
+    private synchronized boolean countAsLost(String host, String domain) {
+        return lost.values().stream().allMatch(domain::equals) && lost.put(host, domain) == null;
     }
 
     /**

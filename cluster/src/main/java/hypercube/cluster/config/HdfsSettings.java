@@ -1,5 +1,6 @@
 package hypercube.cluster.config;
 
+import hypercube.cluster.hdfs.DataNodeRackMapper;
 import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
@@ -37,6 +38,8 @@ public final class HdfsSettings {
     private static final String SYNCING_DATASET =
             "org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.SyncingDataset$Factory";
 
+    private static final String BLOCKS_PACKAGE = "org.apache.hadoop.hdfs.server.blockmanagement.";
+
     /** A DataNode reserves a whole block for each file that is being written, and every core writes one. */
     private static final String BLOCK_SIZE = "32m";
 
@@ -61,6 +64,7 @@ public final class HdfsSettings {
         hdfs.knowNoUsers();
         if (role == DaemonRole.NAMENODE) {
             hdfs.closeAbandonedFiles();
+            hdfs.placeByRack();
         }
         context.spec().secrets().map(HdfsSecurity::new).ifPresent(security -> hdfs.secure(security, role));
         return hdfs.settings.setAll(context.spec().hadoopSettings());
@@ -228,7 +232,7 @@ public final class HdfsSettings {
                 .set("dfs.namenode.replication.max-streams", 32)
                 .set("dfs.namenode.replication.max-streams-hard-limit", 64)
                 .set("dfs.namenode.reconstruction.pending.timeout-sec", patience.toSeconds())
-                .set("dfs.namenode.plugins", "org.apache.hadoop.hdfs.server.blockmanagement.DamagedReplicaRemover")
+                .set("dfs.namenode.plugins", BLOCKS_PACKAGE + "DamagedReplicaRemover," + BLOCKS_PACKAGE + "BlockSurvey")
                 // A NameNode that takes over may not know of a half-written copy until its DataNode next lists all it
                 // has.
                 .millis("dfs.blockreport.intervalMsec", spec.pollInterval().multipliedBy(240))
@@ -244,6 +248,15 @@ public final class HdfsSettings {
         settings.set(
                 "dfs.namenode.lease-hard-limit-sec",
                 Math.max(60, patience.multipliedBy(6).toSeconds()));
+    }
+
+    /** Each copy is in another rack, so any two that were synced are. HDFS's usual policy puts two in one. */
+    private void placeByRack() {
+        if (!spec.racks().isEmpty()) {
+            settings.set("net.topology.node.switch.mapping.impl", DataNodeRackMapper.class.getName())
+                    .set("dfs.namenode.reject-unresolved-dn-topology-mapping", true)
+                    .set("dfs.block.replicator.classname", BLOCKS_PACKAGE + "RackSpreadingPolicy");
+        }
     }
 
     private void secure(HdfsSecurity security, DaemonRole role) {

@@ -1,6 +1,7 @@
 package hypercube.cluster.config;
 
 import hypercube.cluster.spec.DaemonRole;
+import hypercube.gateway.topology.RackTable;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -92,6 +93,9 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                 "-Djava.net.preferIPv4Stack=true",
                 "-Djava.io.tmpdir=" + context.folders().scratch().resolve("tmp"),
                 "-Dhypercube.root=" + context.build().root()));
+        if (!context.spec().racks().isEmpty()) {
+            options.add("-D" + RackTable.PROPERTY + "=" + context.folders().rackTable());
+        }
         if (runsOnSpark(role)) {
             options.add(new ClassDataArchive(context).option());
         } else {

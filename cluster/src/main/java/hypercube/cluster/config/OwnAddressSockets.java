@@ -1,6 +1,7 @@
 package hypercube.cluster.config;
 
 import hypercube.gateway.heartbeat.HostProbe;
+import hypercube.gateway.topology.RackTable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,7 +49,10 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
             var intervals = Map.of(
                     conf.getInt(DATANODE_PORT, 0), timeout.dividedBy(5),
                     conf.getInt(NAMENODE_PORT, 0), Duration.ofMillis(conf.getLong(NAMENODE_MILLIS, 0)));
-            connections = new HdfsConnectionMonitor(intervals, new HostProbe(conf.getInt(PROBE_PORT, 0), timeout));
+            connections = new HdfsConnectionMonitor(
+                    intervals,
+                    new HostProbe(conf.getInt(PROBE_PORT, 0), timeout),
+                    RackTable.ofThisProcess()::failureDomainAt);
         }
         return connections;
     }

@@ -30,8 +30,9 @@ public final class FixedCoordinators {
         if (!recorded.isEmpty() && hasJoined(context)) {
             throw ClusterUsageException.of(
                     "the cluster file makes %s the coordinators, but they are %s, which cannot change; "
+                            + "add the line 'coordinators = %s' to it on every machine, or, "
                             + "if the cluster was formatted with the former, delete %s",
-                    named, recorded, file);
+                    named, recorded, recorded, file);
         }
         var draft = Files.createDirectories(file.getParent()).resolve("coordinators.new");
         FileSync.one(Files.writeString(draft, named));

@@ -1,8 +1,10 @@
 package hypercube.cluster.daemon;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.BlockNews;
 import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HeardDataNodes;
 import hypercube.cluster.report.JournalNews;
@@ -183,6 +185,8 @@ public final class NameNodeDaemon implements Daemon {
         // A damaged copy leaves this count only when it enters the next.
         long doubted =
                 leads ? jmx.read("NameNode", "DoubtedReplicas").path("Count").asLong() : 0;
+        // Likewise a block that is in too few racks.
+        JsonNode survey = leads ? jmx.read("NameNode", "BlockSurvey") : MissingNode.getInstance();
         var files = jmx.read("NameNode", "FSNamesystemState");
         DaemonHealth health;
         if (!leads && !state.equals("standby")) {
@@ -204,10 +208,15 @@ public final class NameNodeDaemon implements Daemon {
                     System.nanoTime());
             health = ofBlocks(
                     files,
+                    survey,
                     silent,
                     lacking,
                     latest.get().with(DaemonRole.DATANODE).size(),
-                    leads);
+                    leads,
+                    !context.spec().racks().isEmpty());
+            if (!context.spec().racks().agreeWith(latest.get().racks())) {
+                health = DaemonHealth.of(health.state(), health.detail() + BlockNews.OTHER_RACKS);
+            }
             if (health.state() == DaemonHealth.State.UP
                     && files.path("NumDecommissioningDataNodes").asInt() == 0) {
                 health = DaemonHealth.of(health.state(), health.detail() + HeardDataNodes.drained(draining));
@@ -235,12 +244,16 @@ public final class NameNodeDaemon implements Daemon {
      * A DataNode that has fallen silent counts as holding its copies until it is declared dead. That matters also if the
      * cluster file no longer names it.
      */
-    static DaemonHealth ofBlocks(JsonNode files, int silent, long lacking, int storage, boolean leads) {
+    static DaemonHealth ofBlocks(
+            JsonNode files, JsonNode survey, int silent, long lacking, int storage, boolean leads, boolean hasRacks) {
         int live = Math.max(
                 0,
                 files.path("NumLiveDataNodes").asInt()
                         - files.path("NumStaleDataNodes").asInt());
         var wants = new ArrayList<String>();
+        if (survey.path("Unreadable").asLong() > 0) {
+            wants.add(BlockNews.unreadable(survey.path("Unreadable").asLong()));
+        }
         if (live < storage) {
             wants.add(HeardDataNodes.text(live, storage));
         }
@@ -248,7 +261,9 @@ public final class NameNodeDaemon implements Daemon {
             wants.add("the copies on %d silent DataNodes are in doubt".formatted(silent));
         }
         if (leads && lacking > 0) {
-            wants.add("%d blocks lack a copy".formatted(lacking));
+            wants.add(lacking + " blocks lack a copy" + (hasRacks ? ", or are not yet spread over the racks" : ""));
+        } else if (survey.path("CheckingRacks").asBoolean()) {
+            wants.add("it is checking that the blocks are spread over the racks");
         }
         return wants.isEmpty()
                 ? DaemonHealth.of(DaemonHealth.State.UP, HeardDataNodes.counted(live))

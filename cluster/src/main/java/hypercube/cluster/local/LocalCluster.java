@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The cluster that lives in one home folder. */
 public record LocalCluster(Path file, ClusterSpec spec) {
@@ -106,13 +107,23 @@ public record LocalCluster(Path file, ClusterSpec spec) {
         var earlier = at(home);
         var file = home.toRealPath().resolve(FILE);
         var text = options.clusterFile(earlier.isPresent() ? Files.readString(file) : "");
+        var coordinators = earlier.map(cluster -> cluster.spec.with(DaemonRole.JOURNAL));
+        if (coordinators.isPresent()
+                && !coordinators
+                        .get()
+                        .equals(ClusterFile.parse(text, file.getParent()).with(DaemonRole.JOURNAL))) {
+            // Racks change which machines are the coordinators by default, and these have the data.
+            String names = coordinators.get().stream().map(Machine::name).collect(Collectors.joining(" "));
+            text = options.orSetting("coordinators", names).clusterFile(Files.readString(file));
+        }
         var local = new LocalCluster(file, ClusterFile.parse(text, file.getParent()));
         if (earlier.isEmpty()) {
             Files.writeString(home.resolve(UNFORMATTED), "");
         } else if (earlier.get().spec.equals(local.spec)) {
             return local;
         } else {
-            var grown = new LocalClusterOptions(options.machines(), Map.of()).clusterFile(Files.readString(file));
+            var grown = new LocalClusterOptions(options.machines(), Optional.empty(), Map.of())
+                    .clusterFile(Files.readString(file));
             earlier.get()
                     .allowChangeTo(
                             local.spec,

@@ -2,24 +2,33 @@ package hypercube.cluster.local;
 
 import hypercube.cluster.config.MachineResources.Hardware;
 import hypercube.cluster.spec.ClusterUsageException;
+import hypercube.cluster.spec.HostNameRanges;
+import hypercube.cluster.spec.Racks;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What was asked of a local cluster. What was not stays as it was, or gets a share of this computer.
  *
+ * @param racks how many. The machines are dealt to them in turn, so the first three are in different ones
  * @param settings lines for the cluster file
  */
-public record LocalClusterOptions(Optional<Integer> machines, Map<String, String> settings) {
+public record LocalClusterOptions(Optional<Integer> machines, Optional<Integer> racks, Map<String, String> settings) {
     private static final int USUAL_MACHINES = 4;
     private static final int MOST_MACHINES = 254;
+    private static final int MOST_RACKS = 26;
 
     /** Real executors run several tasks at once, so a local one does too, however small the computer. */
     private static final int FEWEST_USUAL_CORES = 2;
@@ -40,6 +49,9 @@ public record LocalClusterOptions(Optional<Integer> machines, Map<String, String
             lines.put("addresses", "%s[1-%d]".formatted(network, count));
         }
         lines.putAll(settings);
+        if (!settings.containsKey("racks")) {
+            placeInRacks(lines);
+        }
         return lines.entrySet().stream()
                 .map(line -> line.getKey() + " = " + line.getValue().replace("\\", "\\\\") + "\n")
                 .collect(Collectors.joining("", "# A cluster on this computer. See docs/operating.md.\n", ""));
@@ -50,6 +62,42 @@ public record LocalClusterOptions(Optional<Integer> machines, Map<String, String
             throw ClusterUsageException.of(
                     "a local cluster has 3 to %d machines, not %d", MOST_MACHINES, machines.get());
         }
+        if (racks.isPresent() && settings.containsKey("racks")) {
+            throw ClusterUsageException.of("give either --racks or --set racks=..., not both");
+        }
+    }
+
+    /** The same, with one more line for the cluster file unless it is among the settings. */
+    LocalClusterOptions orSetting(String key, String value) {
+        var more = new HashMap<>(settings);
+        more.putIfAbsent(key, value);
+        return new LocalClusterOptions(machines, racks, more);
+    }
+
+    /** Puts each machine that is in no rack into the smallest. */
+    private void placeInRacks(Map<String, String> lines) {
+        if (racks.isEmpty() && (machines.isEmpty() || !lines.containsKey("racks"))) {
+            return;
+        }
+        List<String> all = HostNameRanges.expand(lines.get("machines"));
+        int most = Math.min(all.size(), MOST_RACKS);
+        if (racks.filter(count -> count < 2 || count > most).isPresent()) {
+            throw ClusterUsageException.of(
+                    "%d machines can be in 2 to %d racks, not %d", all.size(), most, racks.get());
+        }
+        Racks before = racks.isPresent() ? Racks.NONE : Racks.parse(lines.get("racks"));
+        List<String> names = racks.map(count -> IntStream.range(0, count)
+                        .mapToObj(number -> Character.toString('a' + number))
+                        .toList())
+                .orElse(before.names());
+        var placed = new LinkedHashMap<>(before.byMachine());
+        placed.keySet().retainAll(all);
+        for (String machine : all) {
+            placed.putIfAbsent(
+                    machine,
+                    Collections.min(names, Comparator.comparing(rack -> Collections.frequency(placed.values(), rack))));
+        }
+        lines.put("racks", new Racks(placed).toString());
     }
 
     /** All the cores, and half of the memory for executors. */

@@ -52,6 +52,7 @@ public final class ClusterNode {
         var processes = new MachineProcesses(context.folders());
         processes.kill(role -> role != DaemonRole.NODE);
         server.start();
+        RackTableWriter.start(context, latest);
 
         var threads = new ArrayList<Thread>();
         daemons.forEach((role, supervisor) -> threads.add(new Thread(supervisor, role.toString())));

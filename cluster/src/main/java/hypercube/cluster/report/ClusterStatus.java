@@ -93,8 +93,34 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         if (looksNew()) {
             problems.add("no coordinator has a file system. If this is a new cluster, run " + COMMAND + "format` once");
         }
+        if (unreadableBlocks() > 0) {
+            problems.add(
+                    0,
+                    "some data cannot be read: %d blocks have no intact copy on a machine that is up. Bring back the machines that are down"
+                            .formatted(unreadableBlocks()));
+        }
         problems.sort(Comparator.comparing(problem -> !problem.contains(COMMAND)));
         return problems;
+    }
+
+    /** What makes the loss of a rack costlier than it should be. None of it keeps the cluster from being whole. */
+    public List<String> warnings() {
+        var warnings = new ArrayList<>(new RackWarnings(spec).all());
+        reports.forEach((machine, report) -> {
+            if (health(report, DaemonRole.NAMENODE).detail().contains(BlockNews.OTHER_RACKS)) {
+                warnings.add("blocks are not yet spread over the cluster file's racks; restart %s's node"
+                        .formatted(machine));
+            }
+        });
+        return warnings;
+    }
+
+    /** As the leading NameNode counts them. Without one, nothing is known. */
+    private long unreadableBlocks() {
+        return reports.values().stream()
+                .mapToLong(report -> BlockNews.unreadableIn(health(report, DaemonRole.NAMENODE)))
+                .max()
+                .orElse(0);
     }
 
     /** One empty disk proves nothing, and a machine that does not answer may have the data. */
@@ -161,6 +187,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
             fields.put("pid", process.pid());
             fields.put("dir", process.dir());
             fields.put("address", machine.address());
+            Optional.ofNullable(spec.racks().of(machine)).ifPresent(rack -> fields.put("rack", rack));
             fields.put("state", health.state().toString());
             fields.put("leader", health.leader());
             processes.add(fields);
@@ -171,6 +198,8 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         fields.put("gateways", spec.gatewayUrls());
         layout().ifPresent(layout -> fields.put("layout", layout));
         fields.put("problems", problems());
+        fields.put("warnings", warnings());
+        fields.put("unreadable_blocks", unreadableBlocks());
         fields.put("processes", processes);
         return fields;
     }
@@ -191,6 +220,11 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         lines.add("%-10s %9d".formatted(DaemonRole.EXECUTOR, executors()));
         lines.add("");
         lines.add("Gateways: " + String.join("  ", spec.gatewayUrls()));
+        if (!spec.racks().isEmpty()) {
+            lines.add("Racks: "
+                    + spec.racks().names().stream().map(this::describeRack).collect(Collectors.joining("  ")));
+        }
+        warnings().forEach(warning -> lines.add("Warning: " + warning));
         var problems = problems();
         problems.stream().limit(MOST_PROBLEMS_SHOWN).forEach(problem -> lines.add("! " + problem));
         if (problems.size() > MOST_PROBLEMS_SHOWN) {
@@ -206,6 +240,14 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
                 .filter(Matcher::matches)
                 .map(told -> Map.of("version", Long.valueOf(told.group(1)), "bytes", Long.valueOf(told.group(2))))
                 .findFirst();
+    }
+
+    private String describeRack(String rack) {
+        List<Machine> own = spec.machines().stream()
+                .filter(machine -> rack.equals(spec.racks().of(machine)))
+                .toList();
+        return "%s %d/%d"
+                .formatted(rack, own.stream().filter(reports::containsKey).count(), own.size());
     }
 
     private String verdict() {

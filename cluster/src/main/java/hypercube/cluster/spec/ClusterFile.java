@@ -54,9 +54,12 @@ public final class ClusterFile {
         readMachines();
         var data = path("data").orElse(Path.of("/var/lib/hypercube"));
         var secrets = path("secrets").orElse(folder.resolve("secrets"));
-        var roles = roles();
+        var racks = entries.take("racks", text -> Racks.parse(text).covering(machines.keySet()))
+                .orElse(Racks.NONE);
+        var roles = roles(racks);
         var spec = new ClusterSpec(
                 List.copyOf(machines.values()),
+                racks,
                 roles,
                 draining(roles.get(DaemonRole.DATANODE)),
                 ports(),
@@ -93,9 +96,11 @@ public final class ClusterFile {
     }
 
     /** By default the gateway that clients try first is apart from NameNodes and masters: its loss needs no election. */
-    private Map<DaemonRole, List<Machine>> roles() {
+    private Map<DaemonRole, List<Machine>> roles(Racks racks) {
         var all = List.copyOf(machines.values());
-        var coordinators = entries.take("coordinators", atLeast(3)).orElse(all.subList(0, 3));
+        var spread = racks.firstOfEach(all);
+        var coordinators = entries.take("coordinators", atLeast(3))
+                .orElse(List.copyOf((spread.size() < 3 ? all : spread).subList(0, 3)));
         if (coordinators.size() % 2 == 0 || coordinators.size() > 7) {
             throw ClusterUsageException.of("coordinators: name 3, 5 or 7, not %d", coordinators.size());
         }

@@ -30,7 +30,9 @@ public final class ClusterFileWatcher implements Supplier<ClusterSpec> {
             try {
                 var changed = ClusterFile.read(file);
                 if (!changed.with(DaemonRole.JOURNAL).equals(latest.with(DaemonRole.JOURNAL))) {
-                    throw ClusterUsageException.of("%s names other coordinators, which cannot change", file);
+                    throw ClusterUsageException.of(
+                            "%s names other coordinators, which cannot change; they are %s",
+                            file, latest.with(DaemonRole.JOURNAL));
                 }
                 latest = changed;
             } catch (CodedException wrong) {

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLContext;
  */
 public record ClusterSpec(
         List<Machine> machines,
+        Racks racks,
         Map<DaemonRole, List<Machine>> roles,
         List<Machine> draining,
         Map<Port, Integer> ports,
@@ -56,6 +57,13 @@ public record ClusterSpec(
         return Arrays.stream(DaemonRole.values())
                 .filter(role -> with(role).contains(machine))
                 .toList();
+    }
+
+    /** By each machine's address. It is empty if the cluster has no racks. */
+    public Map<String, String> racksByHost() {
+        return machines.stream()
+                .filter(machine -> racks.of(machine) != null)
+                .collect(Collectors.toMap(Machine::address, racks::of, (one, other) -> one));
     }
 
     public int port(Port port) {

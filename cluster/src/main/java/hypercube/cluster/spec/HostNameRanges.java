@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Lists of names with ranges, as in {@code head, rack[1-4]-node[01-40]}. Leading zeros fix a range's width. */
-final class HostNameRanges {
+public final class HostNameRanges {
     private static final int MOST = 10_000;
     private static final int LONGEST = 253;
     private static final Pattern RANGE = Pattern.compile("\\[(\\d{1,6})-(\\d{1,6})]");
@@ -14,7 +14,7 @@ final class HostNameRanges {
 
     private HostNameRanges() {}
 
-    static List<String> expand(String list) {
+    public static List<String> expand(String list) {
         var names = new ArrayList<String>();
         for (var item : list.strip().split("[,\\s]+")) {
             if (item.length() > LONGEST) {

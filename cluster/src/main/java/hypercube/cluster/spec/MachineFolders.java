@@ -17,6 +17,11 @@ public record MachineFolders(Path root, Path scratch) {
         return root.resolve("config");
     }
 
+    /** Where the machine's processes look up a host's rack. */
+    public Path rackTable() {
+        return config().resolve("racks");
+    }
+
     /** Where the worker's executors write their scratch files, unless this disk is too small for them. */
     public Path shuffle() {
         return of(DaemonRole.WORKER).resolve("shuffle");

@@ -30,7 +30,9 @@ class HdfsConnectionMonitorTest {
     private final ServerSocket hostProbe = new ServerSocket(ReservedPorts.take(), 1, InetAddress.getLoopbackAddress());
 
     private final HdfsConnectionMonitor connections = new HdfsConnectionMonitor(
-            Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)), new HostProbe(hostProbe.getLocalPort(), TIMEOUT));
+            Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)),
+            new HostProbe(hostProbe.getLocalPort(), TIMEOUT),
+            host -> host);
 
     HdfsConnectionMonitorTest() throws IOException {}
 

@@ -27,6 +27,7 @@ class NameNodeDaemonTest {
                 .objectNode()
                 .put("NumLiveDataNodes", live)
                 .put("NumStaleDataNodes", stale);
-        return NameNodeDaemon.ofBlocks(files, stale, lacking, storage, true);
+        return NameNodeDaemon.ofBlocks(
+                files, JsonNodeFactory.instance.objectNode(), stale, lacking, storage, true, false);
     }
 }

@@ -1,5 +1,6 @@
 package hypercube.cluster.report;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +13,7 @@ import hypercube.cluster.spec.Machine;
 import hypercube.core.error.CodedException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +89,29 @@ class ClusterStatusTest {
         waits(status, "m3", DaemonRole.JOURNAL, "run `hypercube cluster accept-loss`");
         assertTrue(status.text().contains("accept-loss"), status::text);
         assertTrue(status.firstProblems().contains("accept-loss"), status::firstProblems);
+    }
+
+    @Test
+    void dataThatCannotBeReadComesFirst() {
+        ClusterStatus status = statusOf(spec.machines().subList(0, 3));
+        var leader = DaemonHealth.of(DaemonHealth.State.MENDING, BlockNews.unreadable(7))
+                .leading();
+        status.reports().get(spec.machine("m2")).daemons().put(DaemonRole.NAMENODE, leader);
+        assertTrue(status.problems().get(0).startsWith("some data cannot be read: 7 blocks"), status::text);
+        assertEquals(7L, status.fields().get("unreadable_blocks"));
+    }
+
+    @Test
+    void aRackThatCannotBeLostIsNamedAndTheClusterIsStillWhole() {
+        String racks = "machines = m[1-4]\nracks = a: m1 m2; b: m3; c: m4\n";
+        assertEquals(List.of(), new ClusterStatus(ClusterFile.parse(racks, Path.of("/")), Map.of()).warnings());
+        var older = ClusterFile.parse(racks + "coordinators = m[1-3]", Path.of("/"));
+        var status = new ClusterStatus(older, statusOf(spec.machines()).reports());
+        assertTrue(status.whole());
+        assertEquals(1, status.warnings().size());
+        assertTrue(
+                status.text().contains("losing rack a would stop the cluster, since it has 2 of the 3 coord"),
+                status::text);
     }
 
     private ClusterStatus allWaiting() {

@@ -45,6 +45,17 @@ class ClusterFileTest {
     }
 
     @Test
+    void theLeadersAreInDifferentRacksOnceThereAreThree() {
+        var spec = parse("machines = m[1-9]\nracks = z: m[7-9]; y: m[4-6]; x: m[1-3]");
+        assertEquals("[m1, m4, m7]", names(spec, DaemonRole.JOURNAL));
+        assertEquals("[m1, m4]", names(spec, DaemonRole.NAMENODE));
+        assertEquals("[m7, m1]", names(spec, DaemonRole.GATEWAY));
+        assertEquals("y", spec.racksByHost().get("m5"));
+        assertEquals(
+                "[m1, m2, m3]", names(parse("machines = m[1-9]\nracks = a: m[1-4]; b: m[5-9]"), DaemonRole.JOURNAL));
+    }
+
+    @Test
     void twoDotsAfterALinkLeadAboveItsTarget(@TempDir Path folder) throws IOException {
         Path disk = Files.createDirectories(folder.resolve("disk/below"))
                 .getParent()
@@ -95,6 +106,15 @@ class ClusterFileTest {
             data = hdfs://nn/data            | data: 'hdfs://nn/data' is a URL
             secrets = s3a://b/keys           | secrets: 's3a://b/keys' is a URL
             spark.hypercube.store = s3a://b/ | Cannot write to 's3a://b/'
+            racks = m[1-4]                   | racks: 'm[1-4]' is not a rack with its machines
+            racks = a: m1 m2, b: m3 m4       | is not a rack with its machines
+            racks = a: m[1-4]; b:            | 'b:' is not a rack with its machines
+            racks = a/1: m1; b: m[2-4]       | 'a/1' is not a rack's name
+            racks = a: m1; a: m[2-4]         | rack a is named twice
+            racks = a: m[1-2]; b: m[2-4]     | m2 is in both rack a and rack b
+            racks = a: m[1-2]; b: m3         | m4 is in no rack
+            racks = a: m[1-2]; b: m[3-5]     | racks: m5 is not one of the machines
+            racks = a: m[1-4]                | name at least 2 racks
             gatways = m1 m2                  | there is no setting 'gatways'
             """)
     void aMistakeIsNamed(String line, String complaint) {

@@ -40,7 +40,7 @@ public final class InProcessHdfs {
         settings.set("dfs.datanode.address", ANY_PORT);
         settings.set("dfs.datanode.ipc.address", ANY_PORT);
         settings.set("dfs.datanode.http.address", ANY_PORT);
-        settings.set("dfs.datanode.hostname", "127.0.0.1");
+        settings.setIfUnset("dfs.datanode.hostname", "127.0.0.1");
         settings.set("dfs.heartbeat.interval", "1s");
         return DataNode.createDataNode(null, settings);
     }
