@@ -43,7 +43,7 @@ class Request:
 
 @dataclasses.dataclass
 class Fault:
-    """`costs` is the worst that it can take away: "worker", "machine" (one, in any role), "client" or "more".
+    """`costs` is the worst that it can take away: "worker", "machine" (one, in any role), "rack", "client" or "more".
 
     `evidence` shows that it really struck, and `phases` is what the requests in flight were doing. `recovered` is when
     the cluster was whole and had answered again, and is infinite if that never happened.

@@ -95,6 +95,13 @@ def losing_one_machine_fails_no_night(case):
             yield f"{label} met only {faults[0]}: {why}"
 
 
+def losing_one_rack_fails_no_night(case):
+    """A night that fails no query ends complete. One of its runs may fail, since the night repeats it."""
+    for kind, label, why, faults in failures(case):
+        if kind == "night" and [fault.costs for fault in faults] == ["rack"]:
+            yield f"{label} met only {faults[0]}: {why}"
+
+
 def failures_are_reported_as_documented(case):
     for request in case.history.requests:
         if "exit" in request.reply:
@@ -147,6 +154,7 @@ CHECKS = (
     the_command_line_outlives_its_gateway,
     a_broken_connection_is_never_a_plain_failure,
     losing_one_machine_fails_no_night,
+    losing_one_rack_fails_no_night,
     failures_are_reported_as_documented,
     an_unruly_query_fails_for_its_own_reason,
     nothing_hangs,
