@@ -28,7 +28,7 @@ A review of `0206446c` found 26 limits in the documents that weaken a promise. W
 | 21 | A query fails if losses pass its budget, both copies of its rows go, or its layout goes three times | Gone for [stored rows](../bugs/stage-not-computed-again.md) and [the third loss](../bugs/third-loss-of-a-layout.md). Beyond the budget, or with rows that come out differently, going on would break the fourth or the second promise |
 | 22 | One lost worker, one bad disk or another's query can fail a query | Gone for [a small split](../bugs/one-large-split.md), [a bad disk](../decisions/recovery-by-shard.md#a-failing-disk), and [large groups and plans](../decisions/bounding-groups-and-plans.md). Open: `early-block-exhausted`, `unused-slot-exhausts-budget`, `changing-rdd-read-again`, `long-show-crashes-gateway` |
 | 23 | A pause of over 300 s may cost a query its version | No bug. It takes an `expire` of that version meanwhile, and the query fails. A hold that never lapsed would let a dead process block expiry |
-| 24 | A slow machine is waited for, a task may wait twelve hours, and spills may fill the disks | A delay or a reported failure is no bug. [A large cell gets help](../decisions/recovery-by-shard.md#a-large-cell-on-a-slow-machine). Open: `straggler-keeps-begun-slices` |
+| 24 | A slow machine is waited for, a task may wait twelve hours, and spills may fill the disks | A delay or a reported failure is no bug. [A large cell gets help](../decisions/recovery-by-shard.md#a-large-cell-on-a-slow-machine). Its begun slices [now go to others](../decisions/slow-machines.md) |
 | 25 | Neither the full size, 1,000 machines nor the deadline is claimed | [Six billion transfers have been run](../measurements/the-ladder.md). Open: `no-query-on-1000-machines`, `deadline-not-shown` |
 | 26 | The single round is for each block, and a night adds passes before it | No bug. The brief's cyclic and chain joins are one block each, and `--no-reduce` leaves the passes out |
 
