@@ -79,6 +79,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)
 - [Not waiting for a silent machine](silent-machines.md)
+- [A crawling machine counts as a dead one](slow-machines.md)
 - [What is new since a version](since.md)
 - [Named nights, and what has changed between two](named-nights.md)
 - [Skew: weighted slots and split blocks, against SharesSkew](skew.md)
