@@ -23,7 +23,7 @@ SECONDS = (15, 45)
 def deal(names: list[str]) -> dict[str, list[str]]:
     """Neighbours share a rack, so the first three machines would not do as coordinators."""
     ends = [len(names) * number // len(RACKS) for number in range(len(RACKS) + 1)]
-    return {rack: names[first:end] for rack, (first, end) in zip(RACKS, itertools.pairwise(ends))}
+    return {rack: names[first:end] for rack, (first, end) in zip(RACKS, itertools.pairwise(ends), strict=True)}
 
 
 def settings(machines: int) -> list[str]:
@@ -35,8 +35,8 @@ def schedule(seed: int, kinds: list[str], machines: list[str]) -> Iterator[nemes
     """The kinds come in turn, and so do the racks, each of which has other leaders."""
     dice = random.Random(f"{seed}/racks")
     victims = [names[0] for names in deal(sorted(machines, key=lambda name: int(name[1:]))).values()]
-    turns = zip(itertools.cycle(kinds), itertools.cycle(dice.sample(victims, len(victims))))
-    for step, (kind, victim) in zip(layouts.schedule(seed, kinds, machines), turns):
+    turns = zip(itertools.cycle(kinds), itertools.cycle(dice.sample(victims, len(victims))), strict=False)
+    for step, (kind, victim) in zip(layouts.schedule(seed, kinds, machines), turns, strict=False):
         yield dataclasses.replace(step, kind=kind, machine=victim, seconds=dice.uniform(*SECONDS))
 
 
