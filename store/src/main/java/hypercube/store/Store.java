@@ -129,6 +129,8 @@ public final class Store {
                 LoadTransaction.DATA,
                 VersionHistory.VERSIONS,
                 VersionHistory.EXPIRED,
+                VersionHistory.ATTEMPTS,
+                VersionHistory.KEYS,
                 LayoutDesignFile.FOLDER,
                 "drafts",
                 "leases",

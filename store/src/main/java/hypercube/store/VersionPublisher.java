@@ -68,6 +68,7 @@ record VersionPublisher(
                 }
                 SortedMap<String, Snapshot> tables =
                         new TreeMap<>(base == null ? Map.of() : base.version().tables());
+                history.announce(latest + 1);
                 if (!revision.applyTo(tables, latest + 1)) {
                     return Optional.empty();
                 }

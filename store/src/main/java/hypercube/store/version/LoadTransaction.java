@@ -111,7 +111,8 @@ public final class LoadTransaction implements AutoCloseable {
 
     /**
      * Returns true once the version is durable, and false if another load took its number first. After an IOException it
-     * is certain that the version is not published and never will be.
+     * is certain that the version is not published and never will be. The number must have been
+     * {@linkplain VersionHistory#announce announced}.
      */
     public boolean publish(LoadVersion version) throws IOException {
         String manifest = DRAFTS + "/" + id + "/" + version.number();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.commons.collections4.map.LRUMap;
 import org.apache.commons.lang3.Strings;
 import org.apache.hadoop.fs.ChecksumException;
 import org.slf4j.Logger;
@@ -34,23 +37,36 @@ import org.slf4j.LoggerFactory;
  * published, and {@code expired/N} that N + 1 was. The empty store counts as version 0, whose mark outlives the loss of
  * all that is in {@code versions}. A version with a witness and no manifest is CORRUPT_STORE to whoever needs it.
  * An operator gives up an expired version's manifest, and with it its key, by writing {@value #GIVEN_UP} in its place.
+ *
+ * <p>Manifests add up for ever, so a process lists them only at its first look. A load leaves {@code attempts/N} before it
+ * tries to publish N, and deletes only lower ones. The highest attempt therefore says how far a later look must go.
  */
 public final class VersionHistory {
     public static final String VERSIONS = "versions";
     public static final String EXPIRED = "expired";
+    public static final String ATTEMPTS = "attempts";
+    public static final String KEYS = "keys";
 
     /** Exists while a restore puts files and marks of expiry in place, ahead of their versions. */
     public static final String RESTORING = EXPIRED + "/restoring";
 
     private static final String PUBLISHED = ".published";
     private static final String GIVEN_UP = "given up";
+    private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+    private static final int CACHED_MANIFESTS = 16384;
+
+    /** Beyond so many, listing the versions is quicker than asking for each. */
+    private static final int MOST_PROBED = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(VersionHistory.class);
 
     private final StoreDisk disk;
-    private final Map<Long, LoadVersion> manifests = new ConcurrentHashMap<>();
+    private final Map<Long, LoadVersion> manifests = Collections.synchronizedMap(new LRUMap<>(CACHED_MANIFESTS));
     private final Map<String, Long> numbers = new ConcurrentHashMap<>();
     private final AtomicReference<SeenManifest> newestSeen = new AtomicReference<>(SeenManifest.NONE);
     private final AtomicLong restores = new AtomicLong();
+
+    private volatile KeyIndex keys;
 
     private record SeenManifest(long number, Optional<Instant> modified) {
         static final SeenManifest NONE = new SeenManifest(0, Optional.empty());
@@ -58,6 +74,7 @@ public final class VersionHistory {
 
     public VersionHistory(StoreDisk disk) {
         this.disk = disk;
+        this.keys = new KeyIndex(disk, this::unlessGivenUp);
     }
 
     /** The latest version's number, or 0. Costs four calls to the disk unless a load was published since the last call. */
@@ -69,20 +86,60 @@ public final class VersionHistory {
                 : seen;
     }
 
-    /** Like {@link #latest}, but sees past any gap, at the cost of two listings. Whoever publishes or deletes needs this. */
+    /** Like {@link #latest}, but sees past any gap, at the cost of a listing. Whoever publishes or deletes needs this. */
     public long latestByListing() throws IOException {
         disk.catchUp(VERSIONS);
         return searchBeyond(newestStillThere());
     }
 
     private long searchBeyond(long seen) throws IOException {
-        long latest = Math.max(seen, newestWitnessed());
+        long latest = Math.max(seen, newestWitnessedBeyond(seen));
         if (latest > seen) {
             disk.catchUp(VERSIONS); // Nobody may read a version that a crash could still take back.
             var found = new SeenManifest(latest, disk.modified(manifestOf(latest)));
             newestSeen.updateAndGet(known -> known.number() > found.number() ? known : found);
         }
         return latest;
+    }
+
+    /** The attempts are not believed if they are missing, or if a version lies just beyond them, as an earlier build's may. */
+    private long newestWitnessedBeyond(long seen) throws IOException {
+        long attempted = seen == 0 ? 0 : highestAttempt();
+        if (seen == 0 || attempted < seen || attempted > seen + MOST_PROBED || isWitnessed(attempted + 1)) {
+            return newestWitnessed();
+        }
+        long number = attempted;
+        while (number > seen && !isWitnessed(number)) {
+            number--;
+        }
+        return number;
+    }
+
+    private long highestAttempt() throws IOException {
+        return numbersAmong(namesIn(ATTEMPTS)).stream().reduce(0L, Math::max);
+    }
+
+    private boolean isWitnessed(long number) throws IOException {
+        return disk.exists(manifestOf(number))
+                || disk.exists(witnessOf(number))
+                || hasExpired(number - 1) && !disk.exists(RESTORING);
+    }
+
+    /** Must precede an attempt to publish the version. */
+    public void announce(long number) throws IOException {
+        try {
+            disk.touch(ATTEMPTS + "/" + number);
+        } catch (IOException failure) {
+            // On HDFS, a rival may have replaced or deleted the file before it was closed. Its own attempt then serves.
+            if (highestAttempt() < number) {
+                throw failure;
+            }
+        }
+        for (long earlier : numbersAmong(namesIn(ATTEMPTS))) {
+            if (earlier < number) {
+                disk.delete(ATTEMPTS + "/" + earlier);
+            }
+        }
     }
 
     /** Each witness is looked at before what it speaks of, so that a load which goes on meanwhile never looks lost. */
@@ -123,6 +180,7 @@ public final class VersionHistory {
             return seen.number();
         }
         manifests.clear();
+        keys = new KeyIndex(disk, this::unlessGivenUp);
         restores.incrementAndGet();
         newestSeen.compareAndSet(seen, SeenManifest.NONE);
         return 0;
@@ -164,6 +222,7 @@ public final class VersionHistory {
         // In this order, the list holds at least the version that was the latest when it was made.
         Set<Long> expired = numbersAmong(namesIn(EXPIRED));
         long latest = latestByListing();
+        manifests.keySet().removeIf(expired::contains);
         List<LoadVersion> versions = new ArrayList<>();
         for (long number = 1; number <= latest; number++) {
             if (number == latest || !expired.contains(number)) {
@@ -175,14 +234,13 @@ public final class VersionHistory {
 
     /** The version, expired or not, that was published with this key. */
     public Optional<LoadVersion> withKey(String key) throws IOException {
-        for (long number = latest(); number > 0; number--) {
-            if (unlessGivenUp(number).flatMap(LoadVersion::key).equals(Optional.of(key))) {
-                disk.sync(VERSIONS); // Its own load may have died just before doing so.
-                witness(number);
-                return Optional.of(manifest(number));
-            }
+        long latest = latest();
+        Optional<LoadVersion> found = keys.find(key, latest);
+        if (found.isPresent()) {
+            disk.sync(VERSIONS); // Its own load may have died just before doing so.
+            witness(found.get().number());
         }
-        return Optional.empty();
+        return found;
     }
 
     /** The number of the version, expired or not, that a load has published. */
@@ -196,8 +254,11 @@ public final class VersionHistory {
             Optional<LoadVersion> version = unlessGivenUp(number);
             if (version.isEmpty()) {
                 givenUp.add(number);
-            } else if (version.get().load().equals(load)) {
-                return number;
+            } else {
+                numbers.put(version.get().load(), number);
+                if (version.get().load().equals(load)) {
+                    return number;
+                }
             }
         }
         if (givenUp.size() == 1) {
@@ -224,10 +285,7 @@ public final class VersionHistory {
             return Optional.of(known);
         }
         Optional<LoadVersion> found = decode(number, read(number));
-        found.ifPresent(version -> {
-            manifests.put(number, version);
-            numbers.put(version.load(), number);
-        });
+        found.ifPresent(version -> manifests.put(number, version));
         return found;
     }
 
@@ -307,7 +365,7 @@ public final class VersionHistory {
 
     private static Set<Long> numbersAmong(List<String> names) {
         return names.stream()
-                .filter(name -> name.matches("[0-9]{1,18}"))
+                .filter(NUMBER.asMatchPredicate())
                 .map(Long::valueOf)
                 .collect(Collectors.toSet());
     }

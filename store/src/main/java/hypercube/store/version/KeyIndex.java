@@ -1,0 +1,117 @@
+package hypercube.store.version;
+
+import com.google.common.hash.Hashing;
+import hypercube.store.disk.StoreDisk;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.lang3.ArrayUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the version that has a key, without reading every manifest. It knows a hash of each version's key, and saves them by
+ * the thousand as {@code keys/N}. Those files are a cache: one that is lost, damaged or another history's is made again.
+ */
+final class KeyIndex {
+    private static final int VERSIONS_IN_A_FILE = 1000;
+    private static final long UNKNOWN = 0;
+    private static final long NO_KEY = 2;
+    private static final Logger LOG = LoggerFactory.getLogger(KeyIndex.class);
+
+    /** No two histories share a load, so that of the last version vouches for all before it. */
+    private record Fields(String lastLoad, long[] hashes) {}
+
+    private record Block(long first, AtomicLongArray hashes, AtomicBoolean isSaved) {
+        long last() {
+            return first + VERSIONS_IN_A_FILE - 1;
+        }
+
+        String file() {
+            return VersionHistory.KEYS + "/" + last();
+        }
+    }
+
+    private final StoreDisk disk;
+    private final IOFunction<Long, Optional<LoadVersion>> manifests;
+    private final Map<Long, Block> blocks = new ConcurrentHashMap<>();
+
+    /** @param manifests gives nothing for a version that has been given up */
+    KeyIndex(StoreDisk disk, IOFunction<Long, Optional<LoadVersion>> manifests) {
+        this.disk = disk;
+        this.manifests = manifests;
+    }
+
+    Optional<LoadVersion> find(String key, long latest) throws IOException {
+        long wanted = hashOf(key);
+        for (long number = latest; number > 0; ) {
+            Block block = blockOf(number);
+            for (; number >= block.first; number--) {
+                int place = (int) (number - block.first);
+                if (block.hashes.get(place) == UNKNOWN || block.hashes.get(place) == wanted) {
+                    Optional<LoadVersion> version = manifests.apply(number);
+                    version.ifPresent(known -> block.hashes.set(
+                            place, known.key().map(KeyIndex::hashOf).orElse(NO_KEY)));
+                    if (version.flatMap(LoadVersion::key).equals(Optional.of(key))) {
+                        return version;
+                    }
+                }
+            }
+            saveIfWhole(block);
+        }
+        return Optional.empty();
+    }
+
+    private Block blockOf(long number) throws IOException {
+        long first = number - (number - 1) % VERSIONS_IN_A_FILE;
+        Block block = blocks.get(first);
+        if (block == null) {
+            block = new Block(first, new AtomicLongArray(VERSIONS_IN_A_FILE), new AtomicBoolean());
+            Optional<long[]> saved = number == block.last() ? savedHashesOf(block) : Optional.empty();
+            if (saved.isPresent()) {
+                block = new Block(first, new AtomicLongArray(saved.get()), new AtomicBoolean(true));
+            }
+            blocks.put(first, block);
+        }
+        return block;
+    }
+
+    private Optional<long[]> savedHashesOf(Block block) throws IOException {
+        Optional<String> lastLoad = manifests.apply(block.last()).map(LoadVersion::load);
+        try {
+            return VersionManifest.readSealed(disk.read(block.file()), Fields.class)
+                    .filter(fields -> lastLoad.isPresent() && lastLoad.get().equals(fields.lastLoad))
+                    .map(Fields::hashes);
+        } catch (IOException unusable) {
+            return Optional.empty();
+        }
+    }
+
+    private void saveIfWhole(Block block) {
+        if (block.isSaved.get()) {
+            return;
+        }
+        long[] hashes = IntStream.range(0, VERSIONS_IN_A_FILE)
+                .mapToLong(block.hashes::get)
+                .toArray();
+        if (!ArrayUtils.contains(hashes, UNKNOWN) && !block.isSaved.getAndSet(true)) {
+            try {
+                String lastLoad = manifests.apply(block.last()).orElseThrow().load();
+                disk.makeFolder(VersionHistory.KEYS);
+                disk.write(block.file(), VersionManifest.writeSealed(new Fields(lastLoad, hashes)));
+            } catch (IOException | RuntimeException failure) {
+                LOG.warn("Cannot save {}; the next process will", disk.path(block.file()), failure);
+            }
+        }
+    }
+
+    /** It is odd, and so neither of the two special values. */
+    private static long hashOf(String key) {
+        return Hashing.sha256().hashUnencodedChars(key).asLong() | 1;
+    }
+}
