@@ -163,6 +163,7 @@ class Change:
     table: str | None = None
     statement: str | None = None
     back_to: int | None = None
+    compacts: bool = False
 
 
 @dataclasses.dataclass(frozen=True)

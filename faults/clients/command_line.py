@@ -47,6 +47,8 @@ class CommandLine:
 
     def _change(self, change):
         command, subject = ("query", change.statement) if change.statement else ("rollback", change.back_to)
+        if change.compacts:
+            command, subject = "compact", change.table
         with self.recorder.request("load", self.name, **vars(change)) as request:
             request.reply = self._run(request, command, "--key", change.key, "--", subject)
         return request

@@ -100,10 +100,23 @@ class MergedHistoriesTest {
         assertTrue(merges >= steps / 2, merges + " merges");
     }
 
+    @Test
+    void aLateRowLeavesTheLayoutOfAPlainNightFitForSince() {
+        SETTINGS.forEach(System::setProperty);
+        session = (SparkSession) SessionFactory.embedded(home);
+        String hunt = "SELECT count(*) FROM hops a JOIN hops b ON a.dst = b.src AND b.ts > a.ts WHERE a.id % 7 = 0";
+        sql("CREATE TABLE hops AS " + nextDay());
+        assertEquals(2 * DAY, layoutRowsOfANight(hunt));
+        sql("INSERT INTO hops VALUES (-7, 2, 3, 0, 'late', NULL)");
+        long laidOut = layoutRowsOfANight("SINCE VERSION 1 " + hunt);
+        assertTrue(laidOut <= 2, laidOut + " rows");
+        assertEquals(pairwise("SINCE VERSION 1 " + hunt), overTheLayout("SINCE VERSION 1 " + hunt));
+    }
+
     /** The first steps take each kind in turn. */
     private String change(int step, long firstVersion) {
         long id = random.nextLong((long) days * DAY);
-        String statement = switch (step < 8 ? step : random.nextInt(10)) {
+        String statement = switch (step < 8 || step == 13 ? step : random.nextInt(10)) {
             case 0 -> "DELETE FROM hops WHERE id DIV %d = %d".formatted(DAY, id / DAY);
             case 1 -> "CALL rollback(%d)".formatted(Math.max(firstVersion, latest() - 1 - step % 3));
             case 2 -> "UPDATE hops SET ts = NULL, memo = '', dst = 3 WHERE id BETWEEN %d AND %d + 40".formatted(id, id);
@@ -115,6 +128,7 @@ class MergedHistoriesTest {
                 session = (SparkSession) SessionFactory.embedded(home);
                 yield "SELECT 'a restart'";
             }
+            case 13 -> "CALL compact('hops')";
             default -> "INSERT INTO hops " + nextDay();
         };
         sql(statement);
@@ -160,8 +174,12 @@ class MergedHistoriesTest {
     }
 
     private long layoutRowsOfANight() {
+        return layoutRowsOfANight(PATHS);
+    }
+
+    private long layoutRowsOfANight(String query) {
         var arguments = Map.of(
-                "queries", Json.write(Map.of("q", PATHS)),
+                "queries", Json.write(Map.of("q", query)),
                 "out", home.resolve(UUID.randomUUID().toString()).toString());
         Row answer = SessionFactory.call(session, "CALL night(:queries, :out)", arguments)
                 .get(0);

@@ -88,6 +88,9 @@ class SinceFuzzTest {
             if (changesRows(seed)) {
                 change(table);
             }
+            if (appended == seed % 5 + 1) {
+                compact("pay");
+            }
         }
         long since = loaded - random.nextInt(2) + random.nextInt((int) (version - loaded) / 2 + 1);
         var queries = Stream.generate(new SinceQueries(seed, Boolean.getBoolean("since.inner"))::next)
@@ -104,6 +107,9 @@ class SinceFuzzTest {
             load(SinceQueries.TABLES.get(random.nextInt(3)), true, 2);
             if (changesRows(seed) && random.nextBoolean()) {
                 change("pay");
+            }
+            if (round == 1 && seed % 3 != 0) {
+                compact("pay");
             }
             hunt(seed, round == 0 ? before : since, version, queries);
         }
@@ -190,6 +196,11 @@ class SinceFuzzTest {
 
     private String tag() {
         return List.of("a", "a", "b", "c", "").get(random.nextInt(5));
+    }
+
+    private void compact(String table) throws SQLException {
+        version = store.sql("CALL compact(:table)", Map.of("table", table)).first().getAs("version");
+        rememberVersion();
     }
 
     /** Each takes some rows of most files, so that the others are rewritten. */

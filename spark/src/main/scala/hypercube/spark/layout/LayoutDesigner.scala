@@ -60,7 +60,12 @@ private[spark] object LayoutDesigner {
       val read = reads(table).flatMap(neededColumns).filter { column =>
         table.rows <= SmallTableRows || needed(table -> column) > 0 || scanned(table -> column) >= ReadersWorthACopy
       }
-      val columns = read ++ keys.flatMap(_.columns.map(_._1)) ++ (if (words.size <= NarrowColumns) words else Nil)
+      // Once a row has come late, `since` can tell new rows only by their versions. Those take a few bits each.
+      val origins = table.columns.indices.filter { ordinal =>
+        RowOrigins.isColumn(table.columns(ordinal)) && table.relation.flatMap(RowOrigins.newestIn).isDefined
+      }
+      val columns =
+        read ++ keys.flatMap(_.columns.map(_._1)) ++ (if (words.size <= NarrowColumns) words else Nil) ++ origins
       // A key's rows all have the same value in each of its parts.
       val parts = keys.filter(_.columns.size > 1).flatMap(_.columns.map(_._1))
       val order = mostFrequent(measures.getOrElse(table, Nil).filterNot(parts.contains)).headOption.map(_._1)
