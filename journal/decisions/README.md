@@ -8,6 +8,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Bounds, however they are spelled](bounds.md)
 - [What a reduced query promises before its first pass](ceilings.md)
 - [Changing tables](changing-tables.md)
+- [A feed that runs for ever](a-feed.md)
 - [The cluster as a value, and magnified data](cluster-model.md)
 - [A cluster's fixed costs](a-clusters-fixed-costs.md)
 - [The cold start of a night](cold-start.md)

@@ -37,7 +37,7 @@ The test for that refusal found a worse fault. The fixes for Spark's own wrong a
 The first idea was to keep only the load's id, in the file's name, and look its number up in the manifests. A table that has not changed for a year would then cost a cold gateway
 every manifest since. So the number is recorded, and a load that loses a race writes its three small metadata files again.
 
-The price: no later compaction can merge the files of two versions without adding the column after all.
+The price: no later compaction can merge the files of two versions without adding the column after all. That was wrong: [row groups can be kept apart](a-feed.md) in the same way.
 
 ## Races
 

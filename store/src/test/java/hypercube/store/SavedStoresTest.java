@@ -44,13 +44,15 @@ class SavedStoresTest {
     private static final String WITH_DOT_FILES = "db1bdbe5";
     private static final String SEALED = "0ecb4f61";
     private static final String WITH_ROW_VERSIONS = "3323beac";
+    private static final String WITH_WITNESSES = "e7dc444a";
+    private static final String WITH_SHARED_LISTS = "ba287a6f";
     private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
 
     @TempDir
     private Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS})
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
     void opensWholeAndTakesLoadsAndExpiry(String commit) throws IOException {
         Fixture it = unpack(commit).open();
         assertWhole(it);
@@ -61,7 +63,7 @@ class SavedStoresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS})
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
     void isRestoredWholeAndItsRowsKeepTheirVersions(String commit) throws IOException {
         Fixture saved = unpack(commit).open();
         Backup backup =
@@ -78,6 +80,23 @@ class SavedStoresTest {
         it.store().expire(ONLY_THE_LATEST);
         assertEquals(List.of("[1,9,1]", "[2,9,2]", "[3,1,4]"), it.rows("SELECT src, dst, _version FROM transfers"));
         it.assertTidy();
+    }
+
+    @Test
+    void aCompactedFileKeepsItsRowsVersions() throws IOException {
+        assertEquals(
+                List.of("[1,1,0]", "[2,2,0]", "[3,4,0]"),
+                unpack(WITH_SHARED_LISTS + "-compacted").open().rows("SELECT src, _version, _file FROM transfers"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, SEALED, WITH_WITNESSES})
+    void isCompactedWithItsRowsVersions(String commit) throws IOException {
+        Fixture it = unpack(commit).open();
+        it.store().change(TableName.parse("transfers"), PublishConditions.NONE, (draft, base) -> draft.compact(it.spark()));
+        it.store().expire(ONLY_THE_LATEST);
+        assertEquals(DAYS, it.rows(TRANSFERS));
+        assertEquals(List.of("[1,1,0]", "[2,2,0]", "[3,4,0]"), it.rows("SELECT src, _version, _file FROM transfers"));
     }
 
     @ParameterizedTest

@@ -199,7 +199,9 @@ class SinceFuzzTest {
     }
 
     private void compact(String table) throws SQLException {
-        version = store.sql("CALL compact(:table)", Map.of("table", table)).first().getAs("version");
+        version = store.sql("CALL compact(:table)", Map.of("table", table))
+                .first()
+                .getAs("version");
         rememberVersion();
     }
 
