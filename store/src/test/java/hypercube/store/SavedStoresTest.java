@@ -52,7 +52,8 @@ class SavedStoresTest {
     private Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
+    @ValueSource(
+            strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
     void opensWholeAndTakesLoadsAndExpiry(String commit) throws IOException {
         Fixture it = unpack(commit).open();
         assertWhole(it);
@@ -63,7 +64,8 @@ class SavedStoresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
+    @ValueSource(
+            strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED, WITH_ROW_VERSIONS, WITH_WITNESSES, WITH_SHARED_LISTS})
     void isRestoredWholeAndItsRowsKeepTheirVersions(String commit) throws IOException {
         Fixture saved = unpack(commit).open();
         Backup backup =
@@ -93,7 +95,11 @@ class SavedStoresTest {
     @ValueSource(strings = {WITHOUT_CHECKSUMS, SEALED, WITH_WITNESSES})
     void isCompactedWithItsRowsVersions(String commit) throws IOException {
         Fixture it = unpack(commit).open();
-        it.store().change(TableName.parse("transfers"), PublishConditions.NONE, (draft, base) -> draft.compact(it.spark()));
+        it.store()
+                .change(
+                        TableName.parse("transfers"),
+                        PublishConditions.NONE,
+                        (draft, base) -> draft.compact(it.spark()));
         it.store().expire(ONLY_THE_LATEST);
         assertEquals(DAYS, it.rows(TRANSFERS));
         assertEquals(List.of("[1,1,0]", "[2,2,0]", "[3,4,0]"), it.rows("SELECT src, _version, _file FROM transfers"));
