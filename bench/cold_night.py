@@ -1,4 +1,4 @@
-"""Our side of the race: a night in JVMs that have run no query, over a store that has seen no night."""
+"""Our side of the race: a night in JVMs that have run no user's query, over a store that has seen no night."""
 
 import collections
 import contextlib
@@ -28,9 +28,12 @@ class Shape:
     machines: int
     cores: str | None = None
     memory: str | None = None
+    idle_seconds: int = 0
+    """Between the cluster's start and the night's. A cluster warms itself up meanwhile, outside the night's clock."""
 
     def __str__(self) -> str:
-        return f"{self.machines} machines" if self.machines else "embedded"
+        idle = f", idle for {self.idle_seconds} s" if self.idle_seconds else ""
+        return f"{self.machines} machines{idle}" if self.machines else "embedded"
 
 
 @contextlib.contextmanager
@@ -42,6 +45,7 @@ def fresh_copy(loaded: engine.Engine, shape: Shape) -> Iterator[engine.Engine]:
     try:
         if shape.machines:
             start_as_usual(system, shape)
+            time.sleep(shape.idle_seconds)
         yield system
     except SystemExit:
         keep_logs(home, loaded.log.with_name(f"logs-{time.strftime('%Y%m%d-%H%M%S')}"))

@@ -39,6 +39,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--machines", nargs="+", type=int, default=[4], metavar="N", help="0 is the embedded store (default: 4)")
     add("--cores", help="of each executor (default: an equal share, at least 2)")
     add("--memory", help="of each executor, such as 2g")
+    add("--idle", nargs="+", type=int, default=[0], metavar="SECONDS", help="of a new cluster, untimed (default: 0)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a session setting of our nights")
     add("--peers", nargs="*", choices=PEERS, default=PEERS, help="name none to time our side alone (default: both)")
     add("--seed", type=int, default=1)
@@ -110,8 +111,8 @@ def settle(options: argparse.Namespace) -> None:
     for checkout in options.checkouts:
         if not (checkout / "hypercube").is_file():
             sys.exit(f"{checkout} is not a checkout: it has no ./hypercube.")
-    if min(options.scale, options.queries, options.sample) < 1 or min(options.runs, options.profile) < 0:
-        sys.exit("--scale, --queries and --sample must be at least 1, and --runs and --profile at least 0.")
+    if min(options.scale, options.queries, options.sample) < 1 or min(options.runs, options.profile, *options.idle) < 0:
+        sys.exit("--scale, --queries and --sample must be at least 1, and --runs, --profile and --idle at least 0.")
     if any(machines != 0 and machines < 3 for machines in options.machines):
         sys.exit("--machines must be at least 3, or 0 for the embedded store.")
 
@@ -132,7 +133,11 @@ class Race:
         yardstick.write(options, self.folder, options.queries)
         self.queries = night_folder.read(self.folder)
         self.sample = dict(yardstick.sample(self.folder, options.seed, options.sample))
-        self.shapes = [Shape(machines, options.cores, options.memory) for machines in dict.fromkeys(options.machines)]
+        self.shapes = [
+            Shape(machines, options.cores, options.memory, idle)
+            for machines in dict.fromkeys(options.machines)
+            for idle in (dict.fromkeys(options.idle) if machines else [0])
+        ]
         self.systems = {
             f"{number}-{checkout.name}": engine.Engine(
                 ["--home", self.homes / str(number)], options.work, options.set, root=checkout
@@ -204,7 +209,7 @@ class Race:
                 self.record.ratio(f"    CPU time / {peer.name}'s", ours.runs[CPU], timings.runs[CPU])
 
     def _time_ours(self, build: str, shape: Shape, number: int) -> None:
-        out, label = self.record.folder / build / f"night-{shape.machines}-{number}", f"{build}, {shape}"
+        out, label = self.record.folder / build / f"night-{self.shapes.index(shape)}-{number}", f"{build}, {shape}"
         with cold_night.fresh_copy(self.systems[build], shape) as system:
             self.ours[label].add(cold_night.time_night(system, shape, self.folder, out, self.options.limit))
         print(f"  {label}: {self.ours[label]}")
