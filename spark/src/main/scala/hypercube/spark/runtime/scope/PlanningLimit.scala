@@ -28,6 +28,7 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
   private val thread = Thread.currentThread
   private val number = limitsMade.incrementAndGet()
   private var seenNanos = processorNanos(thread)
+  private val unwatchedUntilNanos = seenNanos + Seq(limit.dividedBy(8), MostUnwatched).min.toNanos
   private var spentNanos = 0L
   private var wasGivenUp = false
   @volatile private var isExceeded = false
@@ -50,7 +51,8 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
     val before = seenNanos
     seenNanos = processorNanos(thread)
     if (!thread.isAlive) watched.remove(this)
-    if (watched.contains(this) && seenNanos - before > BusyNanos && mayBeStopped(thread)) {
+    def isSuspect = seenNanos > unwatchedUntilNanos || thread.isInterrupted || isGivenUp.getAsBoolean
+    if (watched.contains(this) && seenNanos - before > BusyNanos && isSuspect && mayBeStopped(thread)) {
       if (!watched.stream.anyMatch(other => other.thread == thread && other.number > number))
         spentNanos += seenNanos - before
       for (among <- turns if !isExceeded && !hasTurn && spentNanos > among.neededAfter.toNanos) takeTurn(among)
@@ -86,6 +88,9 @@ object PlanningLimit {
 
   /** Reading a stack halts every thread for a moment, so that of a thread which has hardly run is not read. */
   private val BusyNanos = TimeUnit.MILLISECONDS.toNanos(PeriodMillis) / 20
+
+  /** Nor is that of one which has only begun. Most queries are planned in this much processor time. */
+  private val MostUnwatched = Duration.ofMillis(500)
 
   /** Code that touches only what its caller gives it. */
   private val Library =
