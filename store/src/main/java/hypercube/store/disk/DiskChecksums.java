@@ -12,7 +12,7 @@ import java.util.Set;
  */
 public sealed interface DiskChecksums permits LocalChecksums, HdfsChecksums {
     static DiskChecksums of(StoreDisk disk) {
-        return "hdfs".equals(disk.root().toUri().getScheme()) ? new HdfsChecksums(disk) : new LocalChecksums(disk);
+        return disk.isHdfs() ? new HdfsChecksums(disk) : new LocalChecksums(disk);
     }
 
     enum Verdict {
@@ -23,8 +23,14 @@ public sealed interface DiskChecksums permits LocalChecksums, HdfsChecksums {
         DAMAGED
     }
 
-    /** Those of the files that {@link #verify} has found SOUND, and that have not been replaced since. It reads none. */
-    Set<String> verifiedAmong(List<String> names) throws IOException;
+    /** What a snapshot says of a file. */
+    record Recorded(String name, long bytes, FileChecksum checksum) {}
+
+    /**
+     * The names of those that need no {@link #verify}: it has found them SOUND and they have not been replaced since, or they
+     * are the very files that their checksums were taken from. It reads none.
+     */
+    Set<String> verifiedAmong(List<Recorded> files) throws IOException;
 
     /** For a file that has the given length. */
     Verdict verify(String name, long bytes, FileChecksum expected) throws IOException;

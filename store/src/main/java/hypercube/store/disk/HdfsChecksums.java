@@ -1,5 +1,7 @@
 package hypercube.store.disk;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -8,12 +10,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -39,36 +43,48 @@ final class HdfsChecksums implements DiskChecksums {
     private final Cache<String, String> verifiedIdentities =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
+    /** Null until a copy is verified. Hadoop closes it with its other clients. */
+    private DistributedFileSystem addingClient;
+
     HdfsChecksums(StoreDisk disk) {
         this.disk = disk;
     }
 
     /** Costs a listing for each folder. A folder's own time would not do, since a copy can set it. */
     @Override
-    public Set<String> verifiedAmong(List<String> names) throws IOException {
-        List<String> folders = names.stream()
-                .filter(name -> verifiedIdentities.getIfPresent(name) != null)
-                .map(name -> name.substring(0, name.lastIndexOf('/')))
-                .distinct()
-                .toList();
+    public Set<String> verifiedAmong(List<Recorded> files) throws IOException {
+        var byFolder = files.stream().collect(groupingBy(file -> FilenameUtils.getFullPathNoEndSeparator(file.name())));
         Set<String> verified = new HashSet<>();
-        ParallelIo.map(folders, LISTINGS_AT_ONCE, this::verifiedIn).forEach(verified::addAll);
+        ParallelIo.map(
+                        List.copyOf(byFolder.keySet()),
+                        LISTINGS_AT_ONCE,
+                        folder -> verifiedIn(folder, byFolder.get(folder)))
+                .forEach(verified::addAll);
         return verified;
     }
 
-    private List<String> verifiedIn(String folder) throws IOException {
-        List<String> verified = new ArrayList<>();
+    private List<String> verifiedIn(String folder, List<Recorded> files) throws IOException {
+        Map<String, HdfsFileStatus> listed = new HashMap<>();
         try {
             for (FileStatus file : ask(hdfs -> hdfs.listStatus(disk.path(folder)))) {
-                String name = folder + "/" + file.getPath().getName();
-                if (identity((HdfsFileStatus) file).equals(verifiedIdentities.getIfPresent(name))) {
-                    verified.add(name);
-                }
+                listed.put(folder + "/" + file.getPath().getName(), (HdfsFileStatus) file);
             }
-            return verified;
         } catch (FileNotFoundException lost) {
             return List.of();
         }
+        return files.stream()
+                .filter(file -> {
+                    HdfsFileStatus found = listed.get(file.name());
+                    return found != null
+                            && found.getLen() == file.bytes()
+                            && isVerified(file.name(), identity(found), file.checksum());
+                })
+                .map(Recorded::name)
+                .toList();
+    }
+
+    private boolean isVerified(String name, String identity, FileChecksum expected) {
+        return identity.equals(expected.original()) || identity.equals(verifiedIdentities.getIfPresent(name));
     }
 
     /** A night plans dozens of scans of a file at once. They take turns, so that only the first asks the DataNodes. */
@@ -90,8 +106,7 @@ final class HdfsChecksums implements DiskChecksums {
 
     private Verdict verifyInTurn(String name, FileChecksum expected) throws IOException {
         String identity = identity(name);
-        if (identity.equals(expected.original())
-                || identity.equals(verifiedIdentities.getIfPresent(name))
+        if (isVerified(name, identity, expected)
                 || total(name).confirms(expected)
                 || read(name).confirms(expected)) {
             verifiedIdentities.put(name, identity);
@@ -144,19 +159,26 @@ final class HdfsChecksums implements DiskChecksums {
         hdfs().rename(disk.path(draft), disk.path(name), Options.Rename.OVERWRITE);
     }
 
-    /** What the DataNodes' checksums add up to. How they are added is a setting of the client, so this has its own. */
+    /** What the DataNodes' checksums add up to. */
     private FileChecksum total(String name) throws IOException {
-        var settings = new Configuration(hdfs().getConf());
-        settings.setEnum(HdfsClientConfigKeys.DFS_CHECKSUM_COMBINE_MODE_KEY, Options.ChecksumCombineMode.COMPOSITE_CRC);
-        try (FileSystem client = FileSystem.newInstance(disk.root().toUri(), settings)) {
-            var total = client.getFileChecksum(disk.path(name));
-            if (total == null || !total.getAlgorithmName().equals("COMPOSITE-CRC32C")) {
-                return FileChecksum.UNKNOWN;
-            }
-            long crc32c =
-                    Integer.toUnsignedLong(ByteBuffer.wrap(total.getBytes()).getInt());
-            return new FileChecksum(null, crc32c, null, false);
+        var total = addingClient().getFileChecksum(disk.path(name));
+        if (total == null || !total.getAlgorithmName().equals("COMPOSITE-CRC32C")) {
+            return FileChecksum.UNKNOWN;
         }
+        long crc32c = Integer.toUnsignedLong(ByteBuffer.wrap(total.getBytes()).getInt());
+        return new FileChecksum(null, crc32c, null, false);
+    }
+
+    /** How checksums are added is a setting of the client. A new one must look up the NameNodes and find the active one. */
+    private synchronized FileSystem addingClient() throws IOException {
+        if (addingClient == null || !addingClient.getClient().isClientRunning()) {
+            var settings = new Configuration(hdfs().getConf());
+            settings.setEnum(
+                    HdfsClientConfigKeys.DFS_CHECKSUM_COMBINE_MODE_KEY, Options.ChecksumCombineMode.COMPOSITE_CRC);
+            addingClient =
+                    (DistributedFileSystem) FileSystem.newInstance(disk.root().toUri(), settings);
+        }
+        return addingClient;
     }
 
     private HdfsFileStatus status(String name) throws IOException {

@@ -42,8 +42,9 @@ final class LocalChecksums implements DiskChecksums {
     }
 
     @Override
-    public Set<String> verifiedAmong(List<String> names) {
-        return names.stream()
+    public Set<String> verifiedAmong(List<Recorded> files) {
+        return files.stream()
+                .map(Recorded::name)
                 .filter(name -> stamps(name).equals(verifiedStamps.getIfPresent(name)))
                 .collect(Collectors.toSet());
     }

@@ -49,6 +49,10 @@ public interface StoreDisk {
 
     Configuration hadoop();
 
+    default boolean isHdfs() {
+        return "hdfs".equals(root().toUri().getScheme());
+    }
+
     default Path path(String name) {
         return new Path(root(), name);
     }

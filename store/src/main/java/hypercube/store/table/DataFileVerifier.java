@@ -45,8 +45,9 @@ public final class DataFileVerifier {
      * @return the names of those that must be read without the disk's checksums
      */
     public Set<String> requireSound(List<SnapshotContents.File> files, StructType schema) throws IOException {
-        Set<String> verified = checksums.verifiedAmong(
-                files.stream().map(SnapshotContents.File::name).toList());
+        Set<String> verified = checksums.verifiedAmong(files.stream()
+                .map(file -> new DiskChecksums.Recorded(file.name(), file.bytes(), file.checksum()))
+                .toList());
         List<SnapshotContents.File> unverified = new ArrayList<>();
         for (SnapshotContents.File file : files) {
             if (!file.checksum().isKnown()) {
