@@ -27,15 +27,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hdfs.DFSTestUtil;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A store without checksums is put on HDFS, which makes its own from whatever bytes it is given. */
@@ -55,7 +60,11 @@ class CopiesOnHdfsTest {
     static void start(@TempDir Path base) throws IOException {
         var settings = new Configuration();
         settings.setInt("dfs.datanode.scan.period.hours", -1);
+        settings.setInt("dfs.heartbeat.interval", 1);
+        settings.setInt("dfs.namenode.redundancy.interval.seconds", 1);
+        settings.setInt("dfs.client.retry.window.base", 10);
         cluster = new MiniDFSCluster.Builder(settings, base.toFile()).build();
+        hdfs(); // Hadoop keeps the first client, with its settings.
     }
 
     @AfterAll
@@ -108,6 +117,38 @@ class CopiesOnHdfsTest {
         assertEquals(3, it.rows("FROM accounts").size());
         it.disk().write(name, Files.readAllBytes(local));
         assertWhole(restoredFromABackup());
+    }
+
+    /** The damage lies among the file's pages, which are read by their ranges, and far from its footer. */
+    @Test
+    @Timeout(600)
+    void aDamagedCopyIsPassedOverAndFailsTheScanIfItIsTheLast() throws Exception {
+        it.replace("numbers=" + it.parquet("SELECT id, xxhash64(id) AS hash FROM range(0, 50000, 1, 1)"));
+        String sums = "SELECT count(*), sum(id), bit_xor(hash) FROM numbers";
+        List<String> right = it.rows(sums);
+        var table = it.store().latest().orElseThrow().tables().get("numbers");
+        String stored = it.store().snapshots().read(table).files().get(0).name();
+        var file = it.disk().path(stored);
+        ExtendedBlock block = DFSTestUtil.getFirstBlock(hdfs(), file);
+        UnaryOperator<String> flip =
+                bytes -> bytes.substring(0, 100_000) + (char) (bytes.charAt(100_000) ^ 1) + bytes.substring(100_001);
+
+        cluster.startDataNodes(cluster.getConfiguration(0), 1, true, null, null);
+        try {
+            hdfs().setReplication(file, (short) 2);
+            DFSTestUtil.waitReplication(hdfs(), file, (short) 2);
+            damage(cluster.getBlockFile(0, block).toPath(), flip);
+            // Either copy may be asked first. A reader that meets the damage reports it.
+            while (cluster.getNamesystem().getCorruptReplicaBlocks() == 0) {
+                assertEquals(right, it.rows(sums));
+            }
+            damage(cluster.getBlockFile(1, block).toPath(), flip);
+            assertFails(ErrorCode.CORRUPT_STORE, stored, () -> it.rows(sums));
+        } finally {
+            DataNode second = cluster.getDataNodes().get(1);
+            cluster.stopDataNode(1);
+            cluster.setDataNodeDead(second.getDatanodeId());
+        }
     }
 
     /** An earlier build's migration recorded one copy's CRC-32C without reading the file. */

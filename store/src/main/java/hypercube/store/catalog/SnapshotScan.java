@@ -281,6 +281,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                 .toArray(Filter[]::new);
         return ParquetReaderFactories.of(
                 SparkSession.active(),
+                table.store().snapshots(),
                 table.schema(),
                 columnsThat(name -> !table.hides(name)),
                 hiddenColumns(),

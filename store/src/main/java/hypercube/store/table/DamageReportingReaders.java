@@ -4,25 +4,29 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.metric.CustomTaskMetric;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetPartitionReaderFactory;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 
 /** Makes readers that report a file which is lost or fails its checksums as {@code CORRUPT_STORE}. */
-record DamageReportingReaders(PartitionReaderFactory readers) implements PartitionReaderFactory {
+record DamageReportingReaders(ParquetPartitionReaderFactory readers) implements PartitionReaderFactory {
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition partition) {
-        return new Reader<>(readers.createReader(partition));
+        return new Reader<>(readers.createReader(partition), readers, partition);
     }
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition partition) {
-        return new Reader<>(readers.createColumnarReader(partition));
+        return new Reader<>(readers.createColumnarReader(partition), readers, partition);
     }
 
     @Override
@@ -30,7 +34,8 @@ record DamageReportingReaders(PartitionReaderFactory readers) implements Partiti
         return readers.supportColumnarReads(partition);
     }
 
-    private record Reader<T>(PartitionReader<T> rows) implements PartitionReader<T> {
+    private record Reader<T>(PartitionReader<T> rows, ParquetPartitionReaderFactory readers, InputPartition partition)
+            implements PartitionReader<T> {
         @Override
         public boolean next() throws IOException {
             try {
@@ -39,6 +44,7 @@ record DamageReportingReaders(PartitionReaderFactory readers) implements Partiti
                 Throwable damage = ExceptionUtils.stream(failure)
                         .filter(Reader::isDamage)
                         .findFirst()
+                        .or(() -> damageBehind(failure))
                         .orElse(null);
                 if (damage == null) {
                     throw failure;
@@ -49,6 +55,14 @@ record DamageReportingReaders(PartitionReaderFactory readers) implements Partiti
                                 + damage.getMessage(),
                         failure);
             }
+        }
+
+        private Optional<Throwable> damageBehind(Exception failure) {
+            return Optional.ofNullable(ExceptionUtils.throwableOfType(failure, BlockMissingException.class))
+                    .flatMap(missing -> MissingBlockProbe.damageBehind(
+                            missing,
+                            (FilePartition) partition,
+                            readers.broadcastedConf().value().value()));
         }
 
         /** Java also says that a file is not found when it cannot be opened, as for want of descriptors. */

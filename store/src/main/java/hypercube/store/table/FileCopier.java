@@ -66,8 +66,8 @@ public record FileCopier(SparkSession spark, SnapshotMetadata snapshots) {
             sources.sort(Comparator.comparingLong(Source::version));
             tasks.add(new Task(sources));
         }
-        PartitionReaderFactory readers =
-                ParquetReaderFactories.of(spark, job.schema(), job.schema(), new StructType(), new Filter[0]);
+        PartitionReaderFactory readers = ParquetReaderFactories.of(
+                spark, snapshots, job.schema(), job.schema(), new StructType(), new Filter[0]);
         return JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .parallelize(tasks, Math.max(1, tasks.size()))
                 .map(task -> task.run(readers, job))

@@ -39,7 +39,7 @@ public final class ParquetReaderFactories {
             "spark.sql.parquet.fieldId.read.ignoreMissing", "true",
             "spark.sql.legacy.parquet.nanosAsLong", "false");
 
-    private record Key(String application, StructType stored, StructType read) {}
+    private record Key(String application, boolean isOnHdfs, StructType stored, StructType read) {}
 
     private static final Cache<Key, Broadcast<SerializableConfiguration>> BROADCASTS =
             CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
@@ -51,13 +51,18 @@ public final class ParquetReaderFactories {
      * @param hints filters by which the reader may skip row groups
      */
     public static PartitionReaderFactory of(
-            SparkSession spark, StructType stored, StructType read, StructType constants, Filter[] hints) {
+            SparkSession spark,
+            SnapshotMetadata snapshots,
+            StructType stored,
+            StructType read,
+            StructType constants,
+            Filter[] hints) {
         SQLConf tuning = spark.sessionState().conf();
-        var key = new Key(spark.sparkContext().applicationId(), stored, read);
+        var key = new Key(spark.sparkContext().applicationId(), snapshots.areOnHdfs(), stored, read);
         var strict = scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT));
         return new DamageReportingReaders(new ParquetPartitionReaderFactory(
                 tuning,
-                BROADCASTS.asMap().computeIfAbsent(key, absent -> broadcast(spark.sparkContext(), stored, read)),
+                BROADCASTS.asMap().computeIfAbsent(key, absent -> broadcast(spark.sparkContext(), key)),
                 stored,
                 read,
                 constants,
@@ -66,15 +71,16 @@ public final class ParquetReaderFactories {
                 new ParquetOptions(strict, tuning)));
     }
 
-    private static Broadcast<SerializableConfiguration> broadcast(
-            SparkContext spark, StructType stored, StructType read) {
+    private static Broadcast<SerializableConfiguration> broadcast(SparkContext spark, Key key) {
         var hadoop = new Configuration(spark.hadoopConfiguration());
         FORMAT.forEach(hadoop::set);
         ReaderSettings.STRICT.forEach(hadoop::set);
+        // A plain read asks a DataNode for the rest of its block, and drops the connection at the next seek.
+        hadoop.setBoolean(ParquetInputFormat.HADOOP_VECTORED_IO_ENABLED, key.isOnHdfs);
         UncheckedLocalFileSystem.addTo(hadoop);
         hadoop.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
-        hadoop.set(ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(), read.json());
-        hadoop.setBoolean("spark.sql.caseSensitive", stored.existsRecursively(ParquetReaderFactories::needsCase));
+        hadoop.set(ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(), key.read.json());
+        hadoop.setBoolean("spark.sql.caseSensitive", key.stored.existsRecursively(ParquetReaderFactories::needsCase));
         return SerializableConfiguration.broadcast(spark, hadoop);
     }
 

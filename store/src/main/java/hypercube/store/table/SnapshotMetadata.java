@@ -74,6 +74,10 @@ public final class SnapshotMetadata {
     }
 
     /** @param predecessor its files must outlast the new snapshot's publication, as those of the latest version do */
+    boolean areOnHdfs() {
+        return disk.isHdfs();
+    }
+
     public Snapshot write(String folder, SnapshotContents table, Optional<Snapshot> predecessor) throws IOException {
         List<FileList> earlier = predecessor.isEmpty() ? List.of() : listsOf(predecessor.get(), table.schema());
         Schema schema = IcebergSchema.of(table.schema());
