@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 
 /**
  * Runs a load: it checks the input, writes and syncs the files, holds them against the input, and then publishes them on
@@ -38,6 +39,9 @@ record Loader(VersionPublisher publisher) {
             "spark.sql.caseSensitive", "false",
             "spark.sql.session.timeZone", "UTC",
             "spark.sql.legacy.parquet.nanosAsLong", "true");
+
+    private static final int FEW_TASKS = 64;
+    private static final long BYTES_WORTH_A_TASK = 4 << 20;
 
     LoadVersion load(SparkSession caller, LoadSpec load, Consumer<LoadedTable> report) throws IOException {
         Optional<Receipt> repeated = publisher.check(load.conditions());
@@ -53,6 +57,7 @@ record Loader(VersionPublisher publisher) {
                 Map<String, SnapshotContents> written = new TreeMap<>();
                 for (var input : inputs.entrySet()) {
                     LoadInput rows = input.getValue();
+                    limitTasks(spark, rows.bytes());
                     written.put(
                             input.getKey(),
                             DataFileWriter.write(rows.rows(), rows.bytes(), publisher.disk(), transaction.folder()));
@@ -73,6 +78,16 @@ record Loader(VersionPublisher publisher) {
                 throw coded.get();
             }
             throw failure;
+        }
+    }
+
+    /** Each task writes a file. On a large cluster Spark would give each of a day's small files a task of its own. */
+    private static void limitTasks(SparkSession spark, long inputBytes) {
+        long worthwhile = Math.max(FEW_TASKS, inputBytes / BYTES_WORTH_A_TASK);
+        if (worthwhile < spark.sparkContext().defaultParallelism()) {
+            spark.conf().set(SQLConf.FILES_MIN_PARTITION_NUM().key(), worthwhile);
+        } else {
+            spark.conf().unset(SQLConf.FILES_MIN_PARTITION_NUM().key());
         }
     }
 

@@ -161,6 +161,8 @@ public final class HdfsSettings {
                 .set("dfs.datanode.address", context.endpoint(Port.DATANODE))
                 .set("dfs.datanode.ipc.address", context.endpoint(Port.DATANODE_CONTROL))
                 .set("dfs.datanode.http.address", context.endpoint(Port.DATANODE_WEB))
+                // A new connection to a DataNode costs a TLS handshake, and a load's footers lie on all of them.
+                .set("dfs.client.socketcache.capacity", 64 + spec.machines().size())
                 .set("ipc.server.listen.queue.size", 4096);
         if (spec.with(DaemonRole.NAMENODE).contains(context.machine())) {
             settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(spec, context.machine()));

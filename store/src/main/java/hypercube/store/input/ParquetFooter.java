@@ -67,7 +67,7 @@ record ParquetFooter(
     static ParquetFooter of(FileStatus file, ParquetToSparkSchemaConverter converter, Configuration hadoop)
             throws IOException {
         var input = HadoopInputFile.fromStatus(file, hadoop);
-        try (SeekableInputStream in = input.newStream()) {
+        try (SeekableInputStream in = WindowedInput.open(file, hadoop)) {
             return of(file, read(input, in), in, converter);
         } catch (RuntimeException | AssertionError failure) { // Spark asserts that a schema is well formed.
             throw CodedException.in(failure).orElseGet(() -> ReadErrorClassifier.file(file.getPath(), failure));
