@@ -22,6 +22,8 @@ GIST_CHARACTERS = 300
 # How the fault harness marks a check that has failed.
 BROKEN_PROMISE = "BROKEN"
 LOG_FOLLOWS = "Its log ends:"
+# A test's cluster has few cores, and does not live long enough to gain by a warm-up.
+NO_WARM_UP = "-Dspark.hypercube.gateway.warmUp=false"
 
 
 @dataclass
@@ -66,7 +68,7 @@ def execute(job: Job, cores: Sequence[int], limit_seconds: float, results: Path)
 def environment_of(job: Job, scratch: str) -> dict[str, str]:
     """JAVA_TOOL_OPTIONS reaches every JVM that the job starts. A JVM's own options override it."""
     inherited = os.environ.get("JAVA_TOOL_OPTIONS", "")
-    java_options = [*quick_start.java_options_of(job), inherited, f"'-Djava.io.tmpdir={scratch}'"]
+    java_options = [*quick_start.java_options_of(job), NO_WARM_UP, inherited, f"'-Djava.io.tmpdir={scratch}'"]
     return {**os.environ, "TMPDIR": scratch, "JAVA_TOOL_OPTIONS": " ".join(java_options), **job.environment}
 
 

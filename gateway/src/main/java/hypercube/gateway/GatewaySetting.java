@@ -22,6 +22,10 @@ public enum GatewaySetting {
             "true",
             "Whether this gateway stands for election before it has warmed up, and so wins when all start together. A cluster sets it for its first gateway only."),
     MACHINES("gateway.machines", "1", "How many machines of the cluster run a worker."),
+    WARM_UP(
+            "gateway.warmUp",
+            "true",
+            "Whether a new gateway and its executors run made-up queries for about a minute, until real ones come."),
     PATIENCE(
             "gateway.patience",
             "12s",

@@ -8,6 +8,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.core.schedule.{QueryLease, Scheduler}
+import hypercube.spark.layout.LayoutCache
 import hypercube.spark.ledger.RowLedger
 import hypercube.spark.planner.{MeasuredSizes, QueryReducer}
 import hypercube.spark.planner.rules.StageChoice
@@ -62,6 +63,12 @@ object Hypercube {
    * for those so far. Later ones count only once this is taken back, and the layout is kept if it serves them too.
    */
   def expectMore(session: classic.SparkSession, more: Boolean): Unit = QueryReducer.expectMore(session, more)
+
+  /**
+   * Keeps the layouts of the session's batch apart from all others, until the result is closed and frees them. They take no
+   * other's place, serve no other session, and count against no limit, so the tables must be small.
+   */
+  def layOutApart(session: classic.SparkSession): AutoCloseable = LayoutCache.of(session.sparkContext).setApart(session)
 
   /** Forgets the session's batch and its latest reports. A layout stays, for any query that it serves. */
   def release(session: SparkSession): Unit = SessionLocal.clear(session)

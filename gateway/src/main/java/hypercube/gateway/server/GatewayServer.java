@@ -14,6 +14,7 @@ import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.sql.GatewayNights;
+import hypercube.gateway.warmup.GatewayWarmUp;
 import hypercube.gateway.watchdog.Watchdog;
 import hypercube.spark.limits.BudgetGatheredRows;
 import hypercube.store.Store;
@@ -91,6 +92,8 @@ public final class GatewayServer {
         if (isPreferred) {
             stand.run();
         }
+        var warmUp = new GatewayWarmUp(serverContext, SparkSession.active());
+        warmUp.start();
         WebTab.attach(spark, () -> RecentQueries.html(serverContext.queries().all()));
         GatewayNights.serve(serverContext, SparkSession.active());
         ConnectServer.start(spark, serverContext);
@@ -108,7 +111,7 @@ public final class GatewayServer {
             return serverContext.contact().whyNotReady().or(watchdog::whyNotReady);
         });
         SparkSession session = SparkSession.active().newSession();
-        warmUp(session);
+        requireWorking(session);
         if (!isPreferred) {
             stand.run();
         }
@@ -116,9 +119,7 @@ public final class GatewayServer {
         serverContext.watchContact(store.join()::requireReachable);
         warm.set(true);
         leadership.whenActive(epoch -> serverContext.layoutFollower().start(session));
-        if (!leadership.isActive()) {
-            new PlannerWarmUp(session, () -> !leadership.isActive()).start();
-        }
+        warmUp.storeOpened(store.join());
         return spark;
     }
 
@@ -126,7 +127,7 @@ public final class GatewayServer {
      * Shows that the store can be reached and a statement planned. The first also takes seconds to load Spark's
      * classes; let it not be a client's that has just failed over.
      */
-    private static void warmUp(SparkSession session) {
+    private static void requireWorking(SparkSession session) {
         session.conf().set(ServerContext.CALLER, "admin");
         VersionCatalog.of(session).store().requireReachable();
         session.sql("CALL check('SELECT count(*) FROM range(1) a JOIN range(1) b USING (id)')")

@@ -4,6 +4,7 @@ import hypercube.gateway.heartbeat.HeartbeatPlugin;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.internals.ExecutorRackMapper;
 import hypercube.gateway.topology.RackTable;
+import hypercube.gateway.warmup.HeapTouchPlugin;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.hypercube.OtherRacksFirst;
@@ -40,7 +41,8 @@ final class ServerSettings {
         TIME_OUTS.forEach(conf::setIfMissing);
         CONNECT.forEach(conf::setIfMissing);
         if (!conf.get("spark.master", "local").startsWith("local")) {
-            conf.set("spark.plugins", HeartbeatPlugin.class.getName() + "," + conf.get("spark.plugins", ""));
+            String plugins = HeartbeatPlugin.class.getName() + "," + HeapTouchPlugin.class.getName();
+            conf.set("spark.plugins", plugins + "," + conf.get("spark.plugins", ""));
         }
         if (System.getProperty(RackTable.PROPERTY) != null) {
             conf.setIfMissing("spark.storage.replication.topologyMapper", ExecutorRackMapper.class.getName());

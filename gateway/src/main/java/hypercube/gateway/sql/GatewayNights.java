@@ -48,6 +48,10 @@ public final class GatewayNights {
         return Optional.ofNullable(session.sessionState().conf().getConfString(PLACE, null));
     }
 
+    public static boolean areRunning() {
+        return !REGISTRY.all().isEmpty();
+    }
+
     public static Map<String, Long> gauges() {
         return REGISTRY.gauges();
     }

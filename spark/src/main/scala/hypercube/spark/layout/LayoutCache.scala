@@ -3,7 +3,9 @@ package hypercube.spark.layout
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.locks.ReentrantLock
 
+import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
+import scala.util.chaining._
 
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage}
 import hypercube.spark.logical.{RowOrigins, TableKey, TableSnapshot}
@@ -76,6 +78,15 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     () => synchronized { nights = nights.filter(_ ne night) }
   }
 
+  /** The layouts that need no place, by the session that has them to itself. */
+  private val apart = TrieMap.empty[SparkSession, List[ClusterLayout]]
+
+  /** As [[hypercube.spark.Hypercube.layOutApart]]. */
+  def setApart(session: SparkSession): AutoCloseable = {
+    apart(session) = Nil
+    () => apart.remove(session).foreach(_.foreach(_.retire()))
+  }
+
   def batchOf(session: SparkSession): Option[Batch] = batches.get(session)
 
   def expect(session: SparkSession, join: ScanGraph, hasPriority: Boolean): Unit =
@@ -102,7 +113,11 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private[layout] def all: Seq[ClusterLayout] = layouts
 
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
-  def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] = {
+  def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
+    if (apart.contains(session)) preview(session, joins, conf).map(_.tap(own => apart(session) ::= own))
+    else placedLayoutFor(session, joins, conf)
+
+  private def placedLayoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf) = {
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
@@ -183,7 +198,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
    * @param replaced one that the same batch has no more use for, beyond the queries that are running
    */
   def keep(wanted: ClusterLayout, hasPriority: Boolean, replaced: Option[ClusterLayout] = None): Boolean =
-    synchronized {
+    apart.values.exists(_.contains(wanted)) || synchronized {
       def isHeld(layout: ClusterLayout) =
         !replaced.contains(layout) && (if (hasPriority) layout.isUsedWithPriority
                                        else layout.isInUse || layout.isClaimed)
