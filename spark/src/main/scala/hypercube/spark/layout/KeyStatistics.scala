@@ -20,6 +20,7 @@ private[spark] object KeyStatistics {
   private val MostCountedPeriods = 200000L
 
   private val ManyValues = 1000
+  private val MostRowsForManyValues = 500000
 
   /** A layout is designed for a sample of a batch and then for all of it, and its queries wait meanwhile. */
   private val hasManyValues = new LRUMap[(String, TableKey), java.lang.Boolean](1000)
@@ -31,7 +32,7 @@ private[spark] object KeyStatistics {
       asked.flatMap { case (table, key) => Option(hasManyValues.get(table.id -> key)).map((table, key) -> _) }.toMap
     }
     val unknown = asked.filterNot(known.contains).groupMap(_._1)(_._2).toSeq
-    val verdicts = unknown.map { case (table, own) => words(session, table, own).map(_.map(areMany)) }
+    val verdicts = unknown.map { case (table, own) => words(session, table, own).mapPartitions(areMany) }
     val found = for {
       ((table, own), first) <- unknown.zip(firstOfEach(session, verdicts))
       (key, isMany) <- own.zip(first.getOrElse(Nil))
@@ -48,8 +49,23 @@ private[spark] object KeyStatistics {
     all.indices.map(number => found.get(number).orElse(all(number).take(1).headOption))
   }
 
-  private def areMany(words: Array[Long]): Boolean =
-    words.iterator.distinct.drop(ManyValues.min(words.length / 16) - 1).hasNext || words.isEmpty
+  /** By key. A table that is sorted by a key has few of its values in one chunk, so more are read. */
+  private def areMany(chunks: Iterator[Seq[Array[Long]]]): Iterator[Seq[Boolean]] =
+    chunks.nextOption().iterator.map { first =>
+      val seen = first.map(_ => mutable.LongMap.empty[Unit])
+      def note(chunk: Seq[Array[Long]]): Unit = for ((words, own) <- chunk.zip(seen))
+        Arrays.stream(words).takeWhile(_ => own.size < ManyValues).forEach(own.update(_, ()))
+      note(first)
+      val inFirst = first.zip(seen).map { case (words, own) => own.size >= ManyValues.min(words.length / 16) }
+      def verdicts = inFirst.zip(seen).map { case (isMany, own) => isMany || own.size >= ManyValues }
+      var rows = 0L
+      while (rows < MostRowsForManyValues && verdicts.contains(false) && chunks.hasNext) {
+        val chunk = chunks.next()
+        note(chunk)
+        rows += chunk.map(_.length).max.max(1)
+      }
+      verdicts
+    }
 
   /** A column's distinct values, with one for null. Infinite if they are many, which its first rows mostly tell. */
   def fewValues(session: SparkSession, table: TableSnapshot, column: Int): Double = {
