@@ -40,6 +40,7 @@ final class CandidateRows {
 
     private final long[] words = new long[BATCH_KEYS];
     private int[] places = new int[0];
+    private GroupDirectory directory;
     private int nextRow;
     private int nextGroup;
     private long nextKey;
@@ -221,7 +222,10 @@ final class CandidateRows {
         if (groups.ordinary() == 0) {
             return;
         }
-        bracketGroups(keys, keyCount, wantingRows);
+        directory = directory == null ? GroupDirectory.of(facts, shard) : directory;
+        if (directory == null || !directory.bracket(groups, keys, keyCount, wantingRows, ranges)) {
+            bracketGroups(keys, keyCount, wantingRows);
+        }
         ranges.close(groups::keys, keys, keyCount);
         groups.keys(from, keyCount, words);
         for (int key = 0; key < keyCount; key++) {
