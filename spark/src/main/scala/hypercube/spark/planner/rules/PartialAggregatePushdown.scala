@@ -26,10 +26,7 @@ private final class PartialAggregatePushdown private (aggregate: Aggregate, val 
 
   private def weigh(value: NamedExpression): NamedExpression = value
     .transformUp {
-      case call @ AggregateExpression(Count(arguments), _, false, _, _) =>
-        val present = arguments.filter(_.nullable).map[Expression](IsNotNull).reduceOption(And)
-        val weight = present.foldRight[Expression](count)(If(_, _, Literal(0L)))
-        Coalesce(Seq(call.copy(aggregateFunction = Sum(weight)), Literal(0L)))
+      case call @ AggregateExpression(_: Count, _, false, _, _) => PartialAggregatePushdown.ofGroups(call, count)
       case call @ AggregateExpression(sum @ Sum(column: Attribute, context), _, false, _, _) =>
         val part = GroupedOutput.value(sums(summed.indexWhere(_.exprId == column.exprId)), column.dataType)
         val whole = call.copy(aggregateFunction = sum.copy(child = part))
@@ -39,6 +36,13 @@ private final class PartialAggregatePushdown private (aggregate: Aggregate, val 
 }
 
 private object PartialAggregatePushdown {
+
+  /** A count of tuples, over rows that each stand for so many. */
+  def ofGroups(call: AggregateExpression, count: Attribute): Expression = {
+    val present = call.aggregateFunction.children.filter(_.nullable).map[Expression](IsNotNull).reduceOption(And)
+    val weight = present.foldRight[Expression](count)(If(_, _, Literal(0L)))
+    Coalesce(Seq(call.copy(aggregateFunction = Sum(weight)), Literal(0L)))
+  }
 
   /** @param plain the columns that come straight from the join's inputs */
   def of(aggregate: Aggregate, plain: AttributeSet): Option[PartialAggregatePushdown] = {

@@ -76,14 +76,20 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
     case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
       FlattenedJoins
         .blockAt(input.child)
-        .filterNot(joins => broadcasts.exists(_.canStay(joins)))
+        .filter(givesGroups)
         .flatMap(subtotalled(whole, input, _))
+        .orElse(eagerCount.of(whole))
+    case whole: Aggregate => eagerCount.of(whole)
     case project @ Project(columns, root) =>
       FlattenedJoins.blockAt(root).map(joins => Project(columns, replace(root, joins, project.references, None)))
     case join: Join =>
       FlattenedJoins.blockAt(join).map(joins => Project(join.output, replace(join, joins, join.outputSet, None)))
     case _ => None
   }
+
+  private def givesGroups(joins: FlattenedJoins): Boolean = !broadcasts.exists(_.canStay(joins))
+
+  private def eagerCount = new EagerCount(givesGroups)
 
   /** Some operators read their child's columns by position, and would read other memory if the columns moved. */
   private def keepingOutput(before: LogicalPlan, after: LogicalPlan): LogicalPlan = {
