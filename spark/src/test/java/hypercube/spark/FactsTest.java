@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.report.ScanEstimate;
 import hypercube.spark.fuzz.Snapshots;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,47 @@ class FactsTest {
         assertTrue(survivors(sql) < FEW_SURVIVORS);
     }
 
+    /** A sixth of the payments come from one account, whose key is heavy. Some accounts are missing, and some have no owner. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN accounts b ON b.id = p.dst WHERE a.owner = b.owner",
+                "JOIN accounts b ON p.dst = b.id AND b.town = a.town",
+                "JOIN accounts b ON b.id = p.dst WHERE a.most > b.most + 800",
+                "WHERE p.amount > a.most + 800",
+                "WHERE abs(p.amount - a.most) < 10 AND a.owner > 3"
+            })
+    void aFilterSeesThroughALookupInALargeTable(String rest) {
+        defineAccounts("range(1000) WHERE id % 17 <> 3");
+        var scans = scans("SELECT count(*), sum(p.id), sum(a.most) FROM p JOIN accounts a ON a.id = p.src " + rest);
+        assertTrue(scans.get(0).filteredRows() < ROWS / 10, scans.toString());
+        assertTrue(scans.get(0).rows() > 0, scans.toString());
+    }
+
+    @Test
+    void soDoesABound() {
+        defineAccounts("range(1000)");
+        assertTrue(survivors("""
+            WITH hop AS (SELECT p.*, p.amount * a.most AS usd FROM p JOIN accounts a ON a.id = p.src)
+            SELECT a.id, b.id FROM hop a JOIN hop b ON b.src = a.dst AND b.usd BETWEEN a.usd * 0.99 AND a.usd""") < FEW_SURVIVORS);
+    }
+
+    /** Only one shard finds the two partners, and all must do without the fact. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "501"})
+    void aLargeTableWithOneRepeatedKeyGivesNoFact(String key) {
+        defineAccounts("range(1000)");
+        Snapshots.define(spark, "accounts", "FROM accounts UNION ALL SELECT " + key + ", 1, 'T', -900");
+        survivors("SELECT count(*), sum(p.id) FROM p JOIN accounts a ON a.id = p.src WHERE p.amount > a.most + 800");
+    }
+
+    private void defineAccounts(String from) {
+        Snapshots.define(spark, "p", "SELECT id, if(id % 6 = 0, 0, src) AS src, dst, amount FROM t");
+        Snapshots.define(spark, "accounts", """
+            SELECT CAST(id AS INT) AS id, nullif(pmod(hash(id), 50), 7) AS owner, 'T' || nullif(id % 41, 5) AS town,
+              pmod(hash(id, 3), 1000) * sign(id) :: INT AS most FROM\s""" + from);
+    }
+
     private static String path(String hop) {
         return "WITH hop AS (SELECT t.id, t.src, t.dst, " + hop + ") SELECT a.id, b.id FROM hop a JOIN hop b"
                 + " ON b.src = a.dst AND b.usd BETWEEN a.usd * 0.98 AND a.usd";
@@ -120,6 +162,10 @@ class FactsTest {
 
     /** Checks the answer too. */
     private long survivors(String sql) {
+        return scans(sql).stream().mapToLong(scan -> scan.rows()).sum();
+    }
+
+    private List<ScanEstimate> scans(String sql) {
         var expected = Outcome.pairwise(spark, sql);
         var scans = Outcome.inABatch(spark, sql)
                 .assertAnswer(expected)
@@ -127,6 +173,6 @@ class FactsTest {
                 .estimate()
                 .scans();
         assertTrue(scans.size() > 0, "It was not reduced");
-        return scans.stream().mapToLong(scan -> scan.rows()).sum();
+        return scans;
     }
 }

@@ -1,21 +1,16 @@
 package hypercube.core.layout;
 
-import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.WordColumn;
-import hypercube.core.tile.WordColumnBuilder;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One more column of a table, which a member computes from its own shards in every copy. Only reductions read it. */
+/** One more column of a table, which a member has for its own shards in every copy. Only reductions read it. */
 public final class FactColumn {
-    private static final int BATCH_ROWS = 8192;
-
     /** A deterministic value of a row, which fits a word. */
     public interface Definition extends Serializable {
         int table();
@@ -26,9 +21,23 @@ public final class FactColumn {
         /** The table's columns that it reads. */
         int[] inputs();
 
-        /** Computes it for some rows, which have just those columns. One thread at a time uses the result. */
-        Function<ColumnarRows, WordColumn> compile();
+        /** The tables in which it looks rows up where they lie. They all have the same {@code ownCopy}. */
+        List<Partner> partners();
+
+        /**
+         * Computes it for some rows, which have just those columns. One thread at a time uses the result.
+         *
+         * @param partners for each, rows that include all those which have the key of one of these
+         */
+        Function<ColumnarRows, WordColumn> compile(List<ColumnarRows> partners);
     }
+
+    /**
+     * Some columns of another table, in its copy by the key that a fact looks up.
+     *
+     * @param ownCopy the copy of the fact's table by the same key
+     */
+    public record Partner(int table, int copy, int[] columns, int ownCopy) implements Serializable {}
 
     private final int table;
     private final int column;
@@ -36,32 +45,15 @@ public final class FactColumn {
     /** By copy and place. */
     private final PackedColumn[][] values;
 
-    private FactColumn(Definition definition, LocalLayout layout) {
-        this.table = definition.table();
-        this.column = definition.column();
-        this.values = new PackedColumn[layout.spec().tables().get(table).copies()][layout.places()];
-    }
-
     /**
-     * It fails if the definition raises an error for any row, and then keeps nothing.
-     *
+     * @param values by copy and place
      * @param storage the layout's own, with which it is freed
      */
-    public static CompletableFuture<FactColumn> make(
-            Definition definition, LocalLayout layout, LayoutStorage storage, PriorityThreadPool pool) {
-        var fact = new FactColumn(definition, layout);
-        int places = layout.places();
-        return pool.newSharedAccount()
-                .forEach(fact.values.length * places, piece -> {
-                    KeyedShard shard = layout.shard(fact.table, piece / places, piece % places);
-                    fact.values[piece / places][piece % places] =
-                            layout.reading(() -> PackedColumn.of(compute(definition, shard)));
-                })
-                .thenApply(done -> {
-                    storage.use(() -> fact.parts()
-                            .forEach(part -> storage.keep(part.arrays().toList())));
-                    return fact;
-                });
+    public FactColumn(Definition definition, PackedColumn[][] values, LayoutStorage storage) {
+        this.table = definition.table();
+        this.column = definition.column();
+        this.values = values;
+        storage.use(() -> parts().forEach(part -> storage.keep(part.arrays().toList())));
     }
 
     public ColumnExtremes extremes() {
@@ -89,18 +81,5 @@ public final class FactColumn {
 
     private Stream<PackedColumn> parts() {
         return Stream.of(values).flatMap(Arrays::stream);
-    }
-
-    private static WordColumn compute(Definition definition, KeyedShard shard) {
-        var all = new WordColumnBuilder(shard.size());
-        var compiled = shard.size() == 0 ? null : definition.compile();
-        int[] rows = new int[BATCH_ROWS];
-        for (int from = 0; from < shard.size(); from += BATCH_ROWS) {
-            int first = from;
-            int count = Math.min(BATCH_ROWS, shard.size() - from);
-            Arrays.setAll(rows, i -> first + i);
-            all.addAll(compiled.apply(shard.view(definition.inputs(), rows, 0, count)), count);
-        }
-        return all.build();
     }
 }

@@ -61,7 +61,7 @@ public final class TwinIndex implements Serializable {
     }
 
     /** The rows that have their twins in that shard, in the agreed order. */
-    int[] rowsSharedWith(int shard) {
+    public int[] rowsSharedWith(int shard) {
         int[] rows = new int[shared[shard]];
         Arrays.setAll(rows, index -> firstSlot(shard) + index);
         toRows(rows);

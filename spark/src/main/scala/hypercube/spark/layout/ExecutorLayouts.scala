@@ -101,7 +101,7 @@ private[spark] final class ExecutorLayouts(
     case LayoutCommand.BusyTime => Future.successful(members(generation).busyNanos)
     case LayoutCommand.WarmUp => Future(if (runtime.cores > 2) BuilderWarmUp.runOnce())(runtime.waitingThreads)
     case add: LayoutCommand.AddTable => members(generation).add(add).asScala
-    case LayoutCommand.MakeFact(definition) => members(generation).make(definition).asScala
+    case fact: LayoutCommand.MakeFact => members(generation).make(fact).asScala
     case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).release(release))

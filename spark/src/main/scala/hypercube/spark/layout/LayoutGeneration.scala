@@ -293,13 +293,21 @@ private[spark] final class LayoutGeneration(
     val made = new CompletableFuture[MadeFact]
     Option(facts.putIfAbsent(function.table -> function.column, made))
       .getOrElse {
-        val command = LayoutCommand.MakeFact(function)
+        val command = LayoutCommand.MakeFact(reductions.incrementAndGet(), function)
         val replies = executors.indices.map(ask[(MadeFact, Long)](_, command))
-        replies.foreach(_.whenComplete((_, failure) => if (failure != null) made.completeExceptionally(failure)))
+        // The others would wait for ever for a member that has failed.
+        replies.foreach(_.whenComplete { (_, failure) =>
+          if (failure != null) {
+            halt(failure.getMessage)
+            made.completeExceptionally(loss.get)
+          }
+        })
         CompletableFuture.allOf(replies: _*).thenRun { () =>
           val (parts, heapBytes) = replies.map(_.join()).unzip
           account(id, heapBytes)
-          made.complete(parts.reduce(_.and(_)))
+          val whole = parts.reduce(_.and(_))
+          unreportedFacts.add((whole.sentRows, whole.sentBytes))
+          made.complete(whole)
         }
         val bytes = MessageSerializer.write(command).length.toLong * runtime.cluster.movesToDriver
         unreportedFacts.add((function.copiedRows * executors.size, bytes * executors.size))
@@ -308,7 +316,7 @@ private[spark] final class LayoutGeneration(
       .copy()
   }
 
-  /** Charges the query for the small tables that facts have had copied, unless another has been. */
+  /** Charges the query for what the making of facts has sent, unless another has been. */
   def reportFactsTo(query: QueryListener): Unit =
     for ((rows, networkBytes) <- Iterator.continually(unreportedFacts.poll()).takeWhile(_ != null).toSeq)
       query.sent(rows, networkBytes)

@@ -16,7 +16,7 @@ import scala.util.Try
 
 import hypercube.core.exchange._
 import hypercube.core.layout._
-import hypercube.core.reduce.{CoverStore, ReductionResult, SemiJoinReducer}
+import hypercube.core.reduce.{CoverStore, FactMaker, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.layout.facts.MadeFact
 import hypercube.spark.limits.TaskReaper
@@ -137,12 +137,15 @@ private[layout] final class LayoutMember(
   }
 
   /** An error of the definition is no query's, so it only leaves the fact unmade. */
-  def make(definition: FactColumn.Definition): CompletableFuture[(MadeFact, Long)] =
-    FactColumn.make(definition, reducer.join().layout, storage, pool).handle { (outcome, _) =>
-      val fact = Option(outcome)
+  def make(command: LayoutCommand.MakeFact): CompletableFuture[(MadeFact, Long)] = {
+    val maker = new FactMaker(command.id, command.definition, reducer.join().layout, exchange, pool)
+    maker.make(storage).thenApply { outcome =>
+      val fact = outcome.toScala
       fact.foreach(reducer.join().add)
-      MadeFact(fact.map(_.extremes), fact.fold(0L)(_.bytes)) -> storage.heapBytes
+      val sentBytes = exchange.sentBytes(command.id)
+      MadeFact(fact.map(_.extremes), fact.fold(0L)(_.bytes), maker.sentRows, sentBytes) -> storage.heapBytes
     }
+  }
 
   def drop(id: Int): Unit = {
     val cause = new CancellationException("The table has been dropped")

@@ -81,8 +81,12 @@ object LayoutCommand {
   /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
   final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
 
-  /** Goes to every member, which computes one more column. Answered with a `MadeFact`, and all that it holds on the heap. */
-  final case class MakeFact(definition: FactColumn.Definition) extends LayoutCommand
+  /**
+   * Goes to every member, which computes one more column. Answered with a `MadeFact`, and all that it holds on the heap.
+   *
+   * @param id names its steps in the exchange, and is taken from the reductions' numbers
+   */
+  final case class MakeFact(id: Long, definition: FactColumn.Definition) extends LayoutCommand
 
   /** Goes to every member. It also stops a table that is still being laid out. */
   final case class DropTable(id: Int) extends LayoutCommand

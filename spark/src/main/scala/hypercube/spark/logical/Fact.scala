@@ -32,10 +32,11 @@ private[spark] object Fact {
 }
 
 /**
- * A column of a row's partner in a small table, or null if it has none. A [[Fact]] that has it exists only if no row has two.
+ * A column of a row's partner in another table, or null if it has none. A [[Fact]] that has it exists only if no row has two.
  *
  * @param child the join's condition, in which the partner's columns are [[PartnerColumn]]s
  * @param isOptional whether a row without a partner may still be needed, as after a left join
+ * @param isLarge whether the table is not copied to each executor, but looked up in the shards of a copy by the key
  * @param join tells two joins with the same condition apart, whose partners may differ where they are not unique
  */
 private[spark] final case class LookedUp(
@@ -44,6 +45,7 @@ private[spark] final case class LookedUp(
     column: Int,
     dataType: DataType,
     isOptional: Boolean,
+    isLarge: Boolean,
     join: ExprId)
     extends UnaryExpression
     with Unevaluable {
@@ -53,6 +55,9 @@ private[spark] final case class LookedUp(
 }
 
 private[spark] object LookedUp {
+  def allIn(value: Expression): Seq[LookedUp] = value.collect { case lookup: LookedUp => lookup }
+
+  def isLargeIn(value: Expression): Boolean = allIn(value).exists(_.isLarge)
 
   /** Whether the value has a lookup that is in no fact. */
   def isBareIn(value: Expression): Boolean = value match {

@@ -158,6 +158,8 @@ object HypercubeSettings {
   private[spark] def yieldBytes(conf: SQLConf): Option[Long] =
     YieldBytes.count(conf, Long.MaxValue).filter(_ => Workers.count(conf, MaxWorkers).isEmpty && !Eager.isOn(conf))
 
+  private[spark] def isEager(conf: SQLConf): Boolean = Eager.isOn(conf)
+
   private[spark] def areVectorsEnabled(conf: SQLConf): Boolean = Vector.isOn(conf)
 
   def vectorMemory(conf: SQLConf): Option[Long] = VectorMemory.count(conf, Long.MaxValue)

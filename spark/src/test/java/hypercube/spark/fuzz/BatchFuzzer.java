@@ -130,6 +130,7 @@ public final class BatchFuzzer {
     }
 
     private Grammar grammarOf(long seed) {
+        if (isLayered && seed / 1_000_000 == Cases.FIRST_PARTNERS_SEED / 1_000_000) return Grammar.PARTNERS;
         if (isLayered && seed >= Cases.FIRST_FACTS_SEED) return Grammar.FACTS;
         if (isLayered) return seed < Cases.FIRST_CUTTING_SEED ? Grammar.LAYERED : Grammar.CUTTING;
         if (seed >= Cases.FIRST_RENAMING_SEED && seed % 2 == 1) return Grammar.RENAMING;

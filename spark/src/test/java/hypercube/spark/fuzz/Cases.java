@@ -23,6 +23,9 @@ final class Cases {
     /** And those from this on draw {@link Grammar#FACTS}. */
     static final int FIRST_FACTS_SEED = 2_000_000;
 
+    /** And those from this on, but below a million more, draw {@link Grammar#PARTNERS}. */
+    static final int FIRST_PARTNERS_SEED = 3_000_000;
+
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 
     private static final int MOST_RELATIVES = 9;
@@ -39,10 +42,16 @@ final class Cases {
         /** Those, and the shapes of {@link CutGroups}. */
         CUTTING,
         /** Mostly lookups and computed measures. The tables do not grow, so batches with other settings share a layout. */
-        FACTS;
+        FACTS,
+        /** The same, with lookups in a table that is too large to copy. */
+        PARTNERS;
+
+        boolean favoursFacts() {
+            return this == FACTS || this == PARTNERS;
+        }
 
         boolean isLayered() {
-            return this == LAYERED || this == CUTTING || this == FACTS;
+            return this == LAYERED || this == CUTTING || favoursFacts();
         }
     }
 
@@ -63,6 +72,7 @@ final class Cases {
             case NESTED, RENAMING -> Database.drawPlain(dice);
             case LAYERED, CUTTING -> Payments.draw(dice, false);
             case FACTS -> Payments.draw(dice, true);
+            case PARTNERS -> Payments.drawWithUniqueParties(dice);
         };
     }
 
@@ -77,7 +87,7 @@ final class Cases {
 
     /** The tables as a batch finds them, when so many of their appends have been made. */
     Database afterAppends(int made, int all) {
-        if (grammar == Grammar.FACTS) return database;
+        if (grammar.favoursFacts()) return database;
         return (grammar.isLayered() ? database : database.asSnapshots()).afterAppends(made, all);
     }
 
@@ -94,7 +104,7 @@ final class Cases {
     /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
     List<Statement> related(Dice dice, int count, boolean wrapsOnOverflow) {
         if (grammar.isLayered()) {
-            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part), grammar == Grammar.FACTS)
+            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part), grammar)
                     .draw(count, grammar == Grammar.CUTTING);
         }
         List<Statement> queries = new ArrayList<>();

@@ -15,11 +15,15 @@ import java.util.stream.Stream;
  *
  * @param worthwhile whether a relation has some rows, and not too many
  * @param isComposite whether an account is known by its key and its bank together
- * @param favoursFacts whether most layers are those whose values a layout may keep as facts
  */
 record HopGrammar(
-        Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite, boolean favoursFacts) {
+        Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite, Cases.Grammar grammar) {
     private static final int TRIES = 6;
+
+    /** Whether most layers are those whose values a layout may keep as facts. */
+    boolean favoursFacts() {
+        return grammar.favoursFacts();
+    }
 
     Syntax table() {
         return Syntax.table(dice.chance(0.75) ? "payments" : "payouts");
@@ -29,7 +33,9 @@ record HopGrammar(
         var relation = table();
         for (int layer = 0; layer < layers; layer++) {
             var below = relation;
-            relation = Stream.generate(() -> anyLayer().over(this, below))
+            relation = Stream.generate(() -> grammar == Cases.Grammar.PARTNERS && dice.chance(0.6)
+                            ? Syntax.subquery("$", JoinLayers.partiesOfEnds(this, below))
+                            : anyLayer().over(this, below))
                     .limit(TRIES)
                     .filter(worthwhile)
                     .findFirst()
@@ -39,7 +45,7 @@ record HopGrammar(
     }
 
     private Layer anyLayer() {
-        return favoursFacts && dice.chance(0.7)
+        return favoursFacts() && dice.chance(0.7)
                 ? dice.pick(
                         Layer.INNER_LOOKUP,
                         Layer.LEFT_LOOKUP,

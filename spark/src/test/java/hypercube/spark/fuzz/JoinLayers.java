@@ -69,6 +69,32 @@ final class JoinLayers {
         return Syntax.of("SELECT $ FROM $ t $ rates r ON $$", hops.columns("amount", amount), below, join, key, test);
     }
 
+    /** Compares the party of one end with that of the other, or with the payment, or gives the payment a measure by it. */
+    static Syntax partiesOfEnds(HopGrammar hops, Syntax below) {
+        var dice = hops.dice();
+        var on = Syntax.of(
+                "$$", hops.same("u.account", "t." + hops.end()), optional(dice.pick("", "", " AND u.tag < 8")));
+        if (dice.chance(0.4)) {
+            var test = dice.pick(
+                    "u.owner = v.owner", "u.bank = v.bank", "u.tag > v.tag + 2", "abs(u.tag - v.tag) < t.tag");
+            return Syntax.of(
+                    "SELECT t.* FROM $ t JOIN parties u ON $ JOIN parties v ON $ WHERE $",
+                    below,
+                    on,
+                    hops.same("v.account", "t." + hops.end()),
+                    test);
+        }
+        var amount = dice.pick("t.amount", "t.amount * u.tag", "t.amount + u.tag", "t.amount + 7 % (u.tag - 1)");
+        var test = dice.pick(
+                "", " AND u.tag > t.tag", " AND u.owner <> t.dst", " AND t.amount * u.tag >= " + hops.amount());
+        return Syntax.of(
+                "SELECT $ FROM $ t JOIN parties u ON $ WHERE u.tag <> 1$",
+                hops.columns("amount", amount),
+                below,
+                on,
+                optional(test));
+    }
+
     static Syntax joinByKey(HopGrammar hops, Syntax below) {
         return byKey(hops, below, "JOIN");
     }

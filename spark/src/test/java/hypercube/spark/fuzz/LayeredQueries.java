@@ -35,10 +35,10 @@ final class LayeredQueries {
     private final List<Syntax> sharedHops = new ArrayList<>();
 
     /** @param worthwhile whether a relation has some rows, and not too many */
-    LayeredQueries(Dice dice, Database database, Predicate<Syntax> worthwhile, boolean favoursFacts) {
+    LayeredQueries(Dice dice, Database database, Predicate<Syntax> worthwhile, Cases.Grammar grammar) {
         this.dice = dice;
         this.worthwhile = worthwhile;
-        this.hops = new HopGrammar(dice, database, worthwhile, dice.chance(0.3), favoursFacts);
+        this.hops = new HopGrammar(dice, database, worthwhile, dice.chance(0.3), grammar);
     }
 
     /** The names of the layers and the shape in a query. */

@@ -84,6 +84,20 @@ final class Payments {
                 hasOneRateForATag ? withUniqueTags(drawing.rates()) : drawing.rates()));
     }
 
+    /** No two parties have the same key, or else the same key and bank. */
+    static Database drawWithUniqueParties(Dice dice) {
+        var database = draw(dice, true);
+        int keyColumns = dice.pick(1, 1, 2);
+        var seen = new HashSet<List<String>>();
+        return database.withTables(database.tables().stream()
+                .map(table -> !table.name().equals("parties")
+                        ? table
+                        : table.withRows(table.rows().stream()
+                                .filter(row -> seen.add(row.subList(0, keyColumns)))
+                                .toList()))
+                .toList());
+    }
+
     private Table payments(String name, int size, List<Payment> earlier) {
         var key = dice.pick(kinds.keys().types());
         var bank = dice.pick(kinds.minorKeys().types());

@@ -24,16 +24,25 @@ final case class FactFunction(
     column: Int,
     inputs: Array[Int],
     types: Seq[DataType],
-    lookups: Seq[PartnerTable],
+    lookups: Seq[Partners],
     value: Expression,
     settings: SessionSettings)
     extends FactColumn.Definition {
 
   /** Those that go to each executor with it. */
-  def copiedRows: Long = lookups.map(_.rows.size - 1L).sum
+  def copiedRows: Long = lookups.collect { case copied: PartnerTable => copied.rows.size - 1L }.sum
 
-  override def compile(): JavaFunction[ColumnarRows, WordColumn] = {
-    val (steps, result) = settings.applyTo((lookups.map(_.newLookup()), FactFunction.compiled(value)))
+  override def partners: java.util.List[FactColumn.Partner] = lookups.collect { case own: ShardPartners =>
+    own.place
+  }.asJava
+
+  override def compile(partners: java.util.List[ColumnarRows]): JavaFunction[ColumnarRows, WordColumn] = {
+    val inShard = partners.iterator
+    val tables = lookups.map {
+      case copied: PartnerTable => copied
+      case own: ShardPartners => PartnerTable.of(inShard.next(), own.types, own.keys, own.condition)
+    }
+    val (steps, result) = settings.applyTo((tables.map(_.newLookup()), FactFunction.compiled(value)))
     rows =>
       settings.applyTo {
         val all = new WordColumnBuilder(rows.size)
@@ -51,8 +60,19 @@ private object FactFunction {
     CompiledExpression(SerializationUtils.clone(Tuple1(bound))._1).create(0, () => ())
 }
 
+/** Where a lookup finds a row's partner. */
+sealed trait Partners extends Serializable
+
+/** Rows of a table that is not copied, which each shard has for itself. The other fields are those of a [[PartnerTable]]. */
+final case class ShardPartners(
+    place: FactColumn.Partner,
+    types: Seq[DataType],
+    keys: Seq[(Int, Expression)],
+    condition: Expression)
+    extends Partners
+
 /**
- * A small table in which each row of a batch has at most one partner. Hashes only find the candidates, and the condition decides.
+ * A table in which each row of a batch has at most one partner. Hashes only find the candidates, and the condition decides.
  *
  * @param rows the last is all null, and stands for a missing partner
  * @param keys each a column of this table, and the value of the batch's row that must equal it
@@ -62,16 +82,20 @@ final case class PartnerTable(
     rows: ColumnarRows,
     types: Seq[DataType],
     keys: Seq[(Int, Expression)],
-    condition: Expression) {
+    condition: Expression)
+    extends Partners {
   private def missing: Int = rows.size - 1
 
   @transient private lazy val sources =
     types.zip(rows.columns).map { case (dataType, own) => Batches.source(new ColumnSource.Flat(own), dataType) }
 
-  @transient private lazy val index = new PartnerIndex(
-    PartnerIndex.hashes(keys.map(key => rows.columns()(key._1)), missing))
+  @transient private lazy val index = {
+    val columns = keys.map(key => rows.columns()(key._1))
+    val nullable = columns.filter(_.nulls != null)
+    new PartnerIndex(PartnerIndex.hashes(columns, missing), row => nullable.isEmpty || !nullable.exists(_.isNull(row)))
+  }
 
-  /** Gives the batch with its partners' columns, or throws if a row has two. One thread at a time uses it. */
+  /** Gives the batch with its partners' columns, or throws if a row has two, or the rows have too many to test. One thread at a time uses it. */
   private[facts] def newLookup(): RowBatch => RowBatch = {
     val (values, test) = (keys.map(key => FactFunction.compiled(key._2)), FactFunction.compiled(condition))
     val (own, theirs) = (new Array[Int](RowBatch.MOST_ROWS), new Array[Int](RowBatch.MOST_ROWS))
@@ -79,7 +103,11 @@ final case class PartnerTable(
     batch => {
       val partners = new Array[Int](batch.size)
       java.util.Arrays.fill(partners, missing)
+      var tested = 0L
       index.forPairs(PartnerIndex.hashes(values.map(_.evaluate(batch)), batch.size), own, theirs) { pairs =>
+        tested += pairs
+        if (tested > PartnerTable.MostCandidates.toLong * RowBatch.MOST_ROWS)
+          throw new IllegalStateException("The rows have too many partners to test")
         var left = test.select(batch.take(own, pairs).beside(at(java.util.Arrays.copyOf(theirs, pairs))), passing)
         while (left > 0) {
           left -= 1
@@ -96,13 +124,33 @@ final case class PartnerTable(
     new RowBatch(numbers.length, java.util.List.copyOf(sources.map(new BatchColumn(_, numbers)).asJava))
 }
 
-/** Chains of the rows whose hashes share a slot. */
-private final class PartnerIndex(hashes: Array[Long]) {
+private[facts] object PartnerTable {
+
+  /** A fact is given up if its rows have more partners by their keys alone. */
+  val MostCandidates: Int = 64
+
+  def of(
+      rows: ColumnarRows,
+      types: Seq[DataType],
+      keys: Seq[(Int, Expression)],
+      condition: Expression): PartnerTable = {
+    val columns = rows.columns.map { column =>
+      val values = new WordColumnBuilder(rows.size + 1)
+      if (rows.size > 0) values.addAll(column, rows.size)
+      values.addNull()
+      values.build()
+    }
+    PartnerTable(new ColumnarRows(rows.size + 1, columns), types, keys, condition)
+  }
+}
+
+/** Chains of the rows whose hashes share a slot. A row without a key is in none. */
+private final class PartnerIndex(hashes: Array[Long], hasKey: Int => Boolean) {
   private val heads = Array.fill(2 * hashes.length + 1)(-1)
   private val next = Array.tabulate(hashes.length) { row =>
     val slot = WordHash.slot(hashes(row), heads.length)
     val earlier = heads(slot)
-    heads(slot) = row
+    if (hasKey(row)) heads(slot) = row
     earlier
   }
 

@@ -14,11 +14,20 @@ import org.apache.spark.sql.classic.SparkSession
 /**
  * What one member, or all of them, hold of a fact.
  *
- * @param extremes none if it has failed. The members at which it has not then still hold their parts
+ * @param extremes none if it has failed
+ * @param sentRows the partners with a heavy key that have gone to other members
  */
-private[layout] final case class MadeFact(extremes: Option[ColumnExtremes], bytes: Long) {
+private[layout] final case class MadeFact(
+    extremes: Option[ColumnExtremes],
+    bytes: Long,
+    sentRows: Long,
+    sentBytes: Long) {
   def and(other: MadeFact): MadeFact =
-    MadeFact(extremes.zip(other.extremes).map { case (own, theirs) => own.and(theirs) }, bytes + other.bytes)
+    MadeFact(
+      extremes.zip(other.extremes).map { case (own, theirs) => own.and(theirs) },
+      bytes + other.bytes,
+      sentRows + other.sentRows,
+      sentBytes + other.sentBytes)
 }
 
 /** A fact that a layout has as a column. A later generation makes it again, and gets the same values. */
@@ -56,10 +65,10 @@ private[layout] final class LayoutFacts(layout: ClusterLayout) {
       generation: LayoutGeneration,
       batch: Seq[ScanGraph],
       isEager: Boolean): (TableSnapshot, Fact) => Option[LayoutFact] = {
-    val (compiler, settings) = (new FactCompiler(session, layout), SessionSettings.of(session))
+    val (compiler, settings) = (new FactCompiler(session, layout, generation), SessionSettings.of(session))
     val executors = generation.executors.size
     def copiedRows(fact: SharedFact) =
-      FactCompiler.lookupsIn(fact.value).map(_.table).distinct.map(_.rows).sum * executors
+      compiler.copiedTables(fact).map(_.rows).sum * executors
     lazy val demand = latestDemand.filter(_.batch eq batch).getOrElse {
       val counted = new FactDemand(batch, compiler, generation.samples, settings)
       latestDemand = Some(counted)

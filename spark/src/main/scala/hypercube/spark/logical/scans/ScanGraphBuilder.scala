@@ -97,9 +97,13 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
   private def bound(stated: ValueBound, variables: Seq[Seq[Attribute]]): Unit = {
     def measures(value: Expression) =
       variables.find(_.contains(value)).filter(_ => WordTypes.areExact(value.dataType)).getOrElse(Seq(value))
+    // A value that is looked up in a table tells nothing of the very partner that it came from.
+    def looksUp(value: Expression, atom: Int) =
+      LookedUp.allIn(value).exists(own => own.isLarge && own.table == tables(atom).scan.table)
     bounds ++= (for {
       (lowAtom, low) <- measures(stated.low).flatMap(overTables)
-      (highAtom, high) <- measures(stated.high).flatMap(overTables) if lowAtom != highAtom
+      (highAtom, high) <- measures(stated.high).flatMap(overTables)
+      if lowAtom != highAtom && !looksUp(low, highAtom) && !looksUp(high, lowAtom)
     } yield AtomBound(stated, lowAtom, low, highAtom, high))
   }
 
