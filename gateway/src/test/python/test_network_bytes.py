@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from conftest import Gateway, running
-from known_issue import known_issue
 from test_slow_readers import SmallGateway
 
 EXECUTORS = 4
@@ -53,7 +52,6 @@ def grid(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Gateway]:
 
 
 @pytest.mark.timeout(300)
-@known_issue("network-bytes-too-low", fails_with="more than reported")
 def test_a_tiny_grid_sends_about_what_it_reports(grid: GridGateway) -> None:
     spark = grid.connect()
     while spark.sql("CALL gateway()").first().executors < EXECUTORS:

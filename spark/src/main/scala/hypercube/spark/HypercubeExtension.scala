@@ -34,6 +34,7 @@ import hypercube.spark.query.{
   ChargeBroadcasts,
   CountOtherRows,
   ExplainCube,
+  KeepRereadResult,
   PlanQueryRoots,
   QueryOwner,
   QueryStatsRegistry
@@ -120,6 +121,10 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
           isOurs(session),
           reason => QueryStatsRegistry.current(session).foreach(_.plannedOperator(reason))
         )
+      })
+    extensions.injectColumnar(session =>
+      new ColumnarRule {
+        override def postColumnarTransitions: Rule[SparkPlan] = new KeepRereadResult(session.asInstanceOf[SparkSession])
       })
     SearchFunctions.all.foreach(extensions.injectTableFunction)
     extensions.injectTableFunction(Since.function)

@@ -332,6 +332,24 @@ class ChangingExecutorsTest {
                 .assertKept();
     }
 
+    /** One task reads partitions that lie on all executors. The outer join is Spark's, and ends in its shuffles. */
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "FULL JOIN"})
+    void aProductOfAJoinsRddWithItselfStaysWithinTheEstimate(String join) {
+        spark.conf().set("spark.hypercube.workers", 12);
+        spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+        spark.conf().set("spark.sql.shuffle.partitions", 4);
+        var sql = "SELECT a.id, b.id FROM range(0, 60, 1, 3) a " + join
+                + " range(0, 60, 1, 3) b ON a.id % 30 = b.id % 30";
+        var run = FirstEstimate.ofProgram(spark, () -> {
+            var rows = spark.sql(sql).javaRDD();
+            return rows.cartesian(rows).count() + rows.coalesce(1).count();
+        });
+        run.assertKept();
+        assertTrue(
+                run.outcome().report().shuffledRows() + run.outcome().report().otherRows() > run.rows() / 2);
+    }
+
     /** These executors' buffers hold less than the 21 MB of the one large split, so its fetch can break off. */
     @Test
     void theEstimateCoversASplitOfSeveralSmallSegments() {

@@ -4,9 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -114,7 +115,6 @@ class RereadJoinTest {
     }
 
     @Test
-    @KnownIssue(name = "rereading-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
     void andAProductWithAJoinOfSparks() throws Exception {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         var fetched = spark.sparkContext().longAccumulator();
@@ -127,6 +127,23 @@ class RereadJoinTest {
                 fetched.add(metrics.shuffleReadMetrics().recordsRead());
             });
             assertTrue(fetched.sum() <= 1.5 * watch.report().estimate().rows(), FirstEstimate.BROKEN);
+        }
+    }
+
+    /** The first part streams, the count stores the rows, and the second part reads what is stored. */
+    @Test
+    void thePartsOfASplitAgreeAlthoughACountHasStoredTheRows() {
+        spark.conf().set("spark.hypercube.slices", 2);
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            var rows = spark.sql("SELECT x, y, count(*) FROM (" + PAIRS + ") GROUP BY ALL")
+                    .javaRDD();
+            var parts = rows.randomSplit(new double[] {1, 1}, 7);
+            var found = new ArrayList<>(parts[0].collect());
+            long count = rows.count();
+            found.addAll(parts[1].collect());
+            assertEquals(count, found.size());
+            assertEquals(count, Set.copyOf(found).size());
+            assertTrue(watch.report().otherRows() > count, "The second fetch is not counted");
         }
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.spark.HypercubeExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.disk.StoreDisk;
@@ -39,7 +40,10 @@ record Fixture(Path folder, StoreDisk disk, Store store, SparkSession spark) {
             .config("spark.ui.enabled", false)
             .config("spark.driver.host", "127.0.0.1")
             .config("spark.sql.shuffle.partitions", 2)
-            .config("spark.sql.extensions", OneVersionExtension.class.getName())
+            .config(
+                    "spark.sql.extensions",
+                    OneVersionExtension.class.getName() + "," + HypercubeExtension.class.getName())
+            .config("spark.hypercube.enabled", false)
             .getOrCreate();
 
     static Fixture in(Path folder) {

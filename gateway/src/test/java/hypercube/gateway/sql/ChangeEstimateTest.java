@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +79,6 @@ class ChangeEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "stored-subqueries-outgrow-first-estimate", failsWith = "over 1.5 times the first estimate")
     void andAChangeWhoseSubqueriesAreComputedFirst() throws IOException {
         engine.sql(
                 "UPDATE w SET flag = 1 WHERE a IN (%s GROUP BY x.a) OR a IN (%s GROUP BY x.b) OR a IN (%s GROUP BY y.b)"

@@ -48,6 +48,7 @@ private[spark] final class RowLedger(
   private var hasMetAFault: Boolean = false
 
   private val exchangeBytes: TrieMap[Int, Long] = TrieMap.empty
+  private val holdersOfCode: mutable.Map[Long, mutable.Set[String]] = mutable.Map.empty
   private val otherBytes, laidOutRows, limitedRows: AtomicLong = new AtomicLong
 
   /**
@@ -116,6 +117,18 @@ private[spark] final class RowLedger(
   def sent(rowsOfLayout: Long, networkBytes: Long): Unit = {
     laidOutRows.addAndGet(rowsOfLayout)
     otherBytes.addAndGet(networkBytes)
+  }
+
+  /**
+   * Counts a stage's code once for each executor that runs it, but the first. That one has it from the driver, whose commands
+   * are in no count, and the others may have it from each other.
+   */
+  def launched(code: Long, executor: String, bytes: => Long): Unit = {
+    val isACopy = holdersOfCode.synchronized {
+      val holders = holdersOfCode.getOrElseUpdate(code, mutable.Set.empty)
+      holders.add(executor) && holders.size > 1
+    }
+    if (isACopy) otherBytes.addAndGet(bytes)
   }
 
   def otherRows: Long = synchronized(counted)

@@ -41,7 +41,13 @@ private[spark] final class QueryOwner private (optimised: LogicalPlan, pivoted: 
         stats.mayReduce && !(keepsItsPlan && (plan eq optimised)) &&
           (QueryReducer.mayReduce(session, conf, plan) || isReduced(plan))
       QueryStatsRegistry.aside(session) {
-        val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce, stats.probesEstimatedIn(ledger))
+        val bound = new ShuffleBound(
+          session,
+          estimated,
+          stats.reductionOf,
+          mayReduce,
+          stats.probesEstimatedIn(ledger),
+          PreparedJoins.givesObjects(optimised))
         val plans = optimised +: pivoted.map(session.sessionState.executePlan(_).optimizedPlan).toSeq
         ledger.reckonsWith(bound.copies)
         stats.ledger.addRowsAfterJoins(bound.afterJoins(optimised, scope))

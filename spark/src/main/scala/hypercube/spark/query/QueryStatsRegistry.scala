@@ -11,9 +11,10 @@ import hypercube.spark.exec.{BroadcastInputExec, CountedLoopExec, CountedProduct
 import hypercube.spark.ledger.{QueryListener, RowLedger, Work}
 import hypercube.spark.planner.rules.ShuffleBeforeRereadingChoice.rereads
 import hypercube.spark.runtime.ClusterModel
-import hypercube.spark.runtime.scope.SessionLocal
+import hypercube.spark.runtime.scope.{QueryScopes, SessionLocal}
 import hypercube.spark.runtime.wide.LaneFetches
 import org.apache.spark.SparkContext
+import org.apache.spark.scheduler.hypercube.TaskCode
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
@@ -21,7 +22,7 @@ import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QuerySt
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastNestedLoopJoinExec, CartesianProductExec}
-import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, PlanInternals, SparkSchedulerState}
+import org.apache.spark.sql.hypercube.{ChecksummedShuffleExec, PlanInternals, ShuffleFiles, SparkSchedulerState}
 
 /**
  * Finds the [[QueryStats]] of the query that a thread works for. Spark hands local properties on to the threads that it
@@ -55,6 +56,7 @@ private[spark] object QueryStatsRegistry {
         isAside)
     if (synchronized(heard.put(context, ()).isEmpty)) {
       new SparkSchedulerState(context).listenApart(new RepeatedFetches(context, watchOf))
+      if (!ClusterModel.of(context).sharesDriversProcess) countCodeOfTasks(context)
     }
     open(id) = watch
     context.setLocalProperty(Property, id)
@@ -82,6 +84,15 @@ private[spark] object QueryStatsRegistry {
     finally {
       hidden.close()
       synchronized(recent.set(session, all(session).filter(_._2 ne hidden)))
+    }
+  }
+
+  /** The scopes hook into Spark's scheduler too, and the two must not do so at once. */
+  private def countCodeOfTasks(context: SparkContext): Unit = {
+    QueryScopes.of(context)
+    TaskCode.observe(context) { (job, code, executor) =>
+      watchOf(job).foreach(
+        _.ledger.launched(code, executor, PlanInternals.sentBytes(code) + ShuffleFiles.envelopeBytes(1)))
     }
   }
 

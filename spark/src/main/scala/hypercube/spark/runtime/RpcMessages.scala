@@ -118,6 +118,10 @@ object DriverRequest {
   /** Answered with whether a task that waits for survivors may keep its slot meanwhile. */
   final case class AwaitSurvivors(task: Long) extends DriverRequest
 
+  /** Answered with the way to get a partition of a query's result. `missed` is a block of it that could not be read. */
+  final case class ReadResult(task: TaskPlace, partition: Int, missed: Option[RDDBlockId]) extends DriverRequest
+  final case class ResultStored(partition: Int, block: RDDBlockId, fetchedRows: Long) extends DriverRequest
+
   /** Tells what a partition of an input has given. Answered with whether its first reading gave the same. */
   final case class CompareReading(partition: Int, rows: Long, digest: Long) extends DriverRequest
 }

@@ -1,7 +1,8 @@
 package hypercube.store.catalog;
 
 import hypercube.spark.fixes.ImplicitCast;
-import hypercube.spark.runtime.ClusterModel;
+import hypercube.spark.logical.Materialized;
+import hypercube.spark.logical.SharedSubplan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,19 +25,17 @@ import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.Window;
-import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.execution.LogicalRDD;
-import org.apache.spark.sql.hypercube.ReplicatedCheckpoint;
 import org.apache.spark.sql.util.SchemaUtils;
+import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
 
 /**
- * Computes once the subqueries of a DELETE, UPDATE or MERGE whose rows may be an arbitrary choice, as under a LIMIT.
+ * Makes a stage of each subquery of a DELETE, UPDATE or MERGE whose rows may be an arbitrary choice, as under a LIMIT.
  * Spark copies a subquery to find the files, and for an UPDATE again to find the rows that stay. If the copies chose
- * differently, rows would be lost or doubled.
+ * differently, rows would be lost or doubled. A stage is computed once, when the statement runs and has its estimate.
  */
 final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
     private static final List<Class<?>> MAY_CHOOSE =
@@ -59,7 +58,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     }
 
     private final List<LogicalPlan> subqueries;
-    private final Map<Meaning, LogicalRDD> stored = new HashMap<>();
+    private final Map<Meaning, SharedSubplan> stored = new HashMap<>();
 
     private StoredSubqueries(LogicalPlan statement) {
         this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
@@ -86,12 +85,9 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
-        LogicalRDD rows = stored.computeIfAbsent(Meaning.of(plan), first -> {
-            SparkSession spark = SparkSession.active();
-            boolean twice = ClusterModel.of(spark.sparkContext()).canLoseExecutors();
-            return ReplicatedCheckpoint.of(Dataset.ofRows(spark, plan), twice);
-        });
-        return StandIn.of(plan, rows.newInstance());
+        SharedSubplan stage = stored.computeIfAbsent(
+                Meaning.of(plan), first -> new SharedSubplan(SparkSession.active(), plan, Option.empty()));
+        return StandIn.of(plan, new Materialized(stage.plan().output(), stage).newInstance());
     }
 
     private static List<LogicalPlan> stepsOf(LogicalPlan plan) {

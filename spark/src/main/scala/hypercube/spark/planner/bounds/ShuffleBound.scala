@@ -66,13 +66,15 @@ import org.apache.spark.sql.types.DoubleType
  * @param reduced for a plan whose reduction is over, what will run
  * @param mayReduce whether a plan may yet be reduced
  * @param estimatedProbes the very nodes that are blocks of probes whose estimates have all that they move
+ * @param isReadAsRdd whether a program gets the query's RDD, whose second reading fetches its rows again
  */
 private[spark] final class ShuffleBound(
     session: SparkSession,
     estimated: Map[AnyRef, Option[LogicalPlan]],
     reduced: LogicalPlan => Option[LogicalPlan] = _ => None,
     mayReduce: LogicalPlan => Boolean = _ => false,
-    estimatedProbes: Seq[LogicalPlan] = Nil)
+    estimatedProbes: Seq[LogicalPlan] = Nil,
+    isReadAsRdd: Boolean = false)
     extends JoinSelectionHelper {
   import ShuffleBound._
 
@@ -101,7 +103,7 @@ private[spark] final class ShuffleBound(
     ofQuery(optimised, Place(isAfterJoins = true), scope).getOrElse(Zero)
 
   /** On a cluster a third of a bound is in reserve, so that after a loss Spark may fetch every row a second time. */
-  private def reserve: RowEstimate = RowEstimate(if (runtime.cluster.canLoseExecutors) 2 / 1.5 else 1, 1)
+  private def reserve: RowEstimate = RowEstimate(if (runtime.cluster.canLoseExecutors || isReadAsRdd) 2 / 1.5 else 1, 1)
 
   /** Counting reads and plans what the query may never reach, so no failure of it is the query's, unless that has been stopped. */
   private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[RowEstimate] =

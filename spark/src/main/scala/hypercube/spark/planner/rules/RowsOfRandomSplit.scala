@@ -17,7 +17,7 @@ import org.apache.spark.sql.catalyst.expressions.{
   UnsafeProjection
 }
 import org.apache.spark.sql.execution.{LocalTableScanExec, SortExec}
-import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd}
+import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd, StoredPartitions}
 
 /**
  * An RDD's `randomSplit` draws by a row's position, anew for each part, and a block gives a partition's rows in another
@@ -26,6 +26,7 @@ import org.apache.spark.sql.hypercube.{Lineage, StoredMapInputRdd}
  */
 private[spark] object RowsOfRandomSplit {
   private val SplitRdds: String = "spark.hypercube.job.splitRdds"
+  private val AllRdds: String = "*"
 
   private val checkpointsOfOurs: mutable.Map[RDD[_], Unit] = mutable.WeakHashMap.empty
 
@@ -46,7 +47,10 @@ private[spark] object RowsOfRandomSplit {
   }
 
   private def isSplit(rddId: Int)(task: TaskContext): Boolean =
-    Option(task.getLocalProperty(SplitRdds)).exists(_.split(',').contains(rddId.toString))
+    Option(task.getLocalProperty(SplitRdds)).exists(ids => ids == AllRdds || ids.split(',').contains(rddId.toString))
+
+  /** For a task that stores rows which a later job may split. */
+  def asIfSplit[T](task: TaskContext)(work: => T): T = StoredPartitions.withProperty(task, SplitRdds, AllRdds)(work)
 
   /** A checkpoint forgets where its rows came from once a job has filled it. */
   def noteCheckpointsOf(job: SparkJob): Unit =

@@ -95,8 +95,10 @@ object PlanInternals {
   }
 
   /** The size of one copy of a broadcast that has been made, as it travels: serialised and compressed. */
-  def sentBytes(stage: BroadcastQueryStageExec): Long = {
-    val id = stage.broadcast.relationFuture.get().id
+  def sentBytes(stage: BroadcastQueryStageExec): Long = sentBytes(stage.broadcast.relationFuture.get().id)
+
+  /** The same for the broadcast that has this number. */
+  def sentBytes(id: Long): Long = {
     Iterator
       .from(0)
       .map(piece => SparkEnv.get.blockManager.getStatus(BroadcastBlockId(id, s"piece$piece")))
