@@ -25,7 +25,7 @@ The changed table had no known size, which would have made every bound 10^15. `D
 
 **Cost.** A change that joins now has a bound, which is as loose as that of the `SELECT`, times the copies. It waits for the same counting of its other inputs. A change to another catalog's table may be told 10^15.
 
-**Still open,** as `stored-subqueries-outgrow-first-estimate`. `StoredSubqueries` runs while the statement is normalised, before it has an optimised plan. An `UPDATE` with three grouped triangles announced 50,000 rows and shuffled 150,000.
-Optimising the statement once more, only for a bound, is not safe: building the scan narrows the files that `FileRewrite` replaces. The remedy is to store those subqueries when the plan runs, as `Materialized` does.
+**Stored subqueries,** known for a while as `stored-subqueries-outgrow-first-estimate`. `StoredSubqueries` runs while the statement is normalised, before it has an optimised plan. An `UPDATE` with three grouped triangles announced 50,000 rows and shuffled 150,000.
+Optimising the statement once more, only for a bound, is not safe: building the scan narrows the files that `FileRewrite` replaces. So it now makes each of them a stage, which is stored when the plan runs and is in the statement's bound. `ReplicatedCheckpoint` is gone.
 
-**Test.** `ChangeEstimateTest`. Its last test is expected to fail.
+**Test.** `ChangeEstimateTest`.

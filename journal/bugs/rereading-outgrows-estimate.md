@@ -22,5 +22,21 @@ Two joins that one task reads may want it on different executors. So only a task
 
 **Cost.** In local mode such a join needs disk for all its cells, as it does on a cluster. A watch keeps that space until it is closed. The readers of one partition share one executor's cores, and wait for them. None of this was timed.
 
-**Still open,** as `rereading-outgrows-estimate`. A task that reads partitions from several executors, as under `coalesce`, must fetch some, and each executor may do so once. Each reader fetches one of Spark's own shuffles anew.
+**What that left,** known for a while as `rereading-outgrows-estimate`. A task that reads partitions from several executors, as under `coalesce`, must fetch some, and each executor may do so once. Each reader fetches one of Spark's own shuffles anew.
 Without a watch or a scope nothing owns the cells between two jobs, so each job shuffles for itself.
+
+**Second fix.** Under a watch, `KeepRereadResult` puts an operator above the query's last rows. A partition's first reader streams it. A second reader that would have to fetch again stores it, and all later ones read that block.
+So the query's inputs move twice at most, and a bound has the reserve for that in local mode too. A reader on another executor fetches the stored result, which is the program's own traffic, as with a cached RDD.
+
+| Option | Verdict |
+|---|---|
+| Refuse the fetch that passes 1.5 times | Programs that work today would fail |
+| Tell a higher estimate | The first figure would not bind |
+| Keep each fetched partition of the shuffle where it was read | A product of an RDD with itself needs every partition on every executor |
+| Store the result at its first reading | Every program would pay, and `take(1)` would wait for a partition |
+| Store it at its second reading | Chosen |
+
+A stored partition is sorted as for a `randomSplit`. Otherwise one part could stream sorted rows, and the next read unsorted ones that a `count` had stored between them.
+A program without a watch is told no estimate, so nothing is stored for it, and each of its jobs still shuffles for itself.
+
+**Tests.** `RereadJoinTest.andAProductWithAJoinOfSparks` and the one after it, and `ChangingExecutorsTest.aProductOfAJoinsRddWithItselfStaysWithinTheEstimate`. The cost was not timed.

@@ -78,6 +78,22 @@ class BoundsOverALayoutTest {
         assertTrue(run.rows() <= 1_000_000, run.outcome().report().fields()::toString);
     }
 
+    /** The small table has fewer rows than the hub, and each hop finds one of them. */
+    @Test
+    void lookupsInASmallTableDoNotMultiplyTheBound() {
+        Snapshots.define(spark, "kinds", "SELECT id AS kind, id * 2 AS rate FROM range(1000)");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        var hops = " FROM t a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst";
+        var lookups = " JOIN kinds x ON x.kind = a.id % 1000 JOIN kinds y ON y.kind = b.id % 1000"
+                + " JOIN kinds z ON z.kind = c.id % 1000";
+        long plain = Hypercube.explain(spark.sql("SELECT a.id, c.id" + hops + " ORDER BY 1, 2"))
+                .rowsAfterJoins();
+        long lookedUp = Hypercube.explain(
+                        spark.sql("SELECT x.rate, y.rate, z.rate" + hops + lookups + " ORDER BY 1, 2"))
+                .rowsAfterJoins();
+        assertTrue(lookedUp <= 100 * plain, lookedUp + " against " + plain);
+    }
+
     @Test
     void aBoundFarAboveItsForecastIsNotPrinted() {
         var estimate = Hypercube.explain(spark.sql("SELECT a.id, e.id " + CHAIN + " ORDER BY 1, 2"));

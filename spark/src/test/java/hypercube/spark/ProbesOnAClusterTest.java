@@ -76,6 +76,32 @@ class ProbesOnAClusterTest {
         assertFalse(estimate.scans().isEmpty() || estimate.isBound(), estimate::text);
     }
 
+    /** The owners lie by the first hop's key, or are gathered with it. The survivors do not fit a cell of 4 MB. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLookupThatMovesNoRowIsFoldedIntoItsHopAndTheEstimateStaysExact(boolean isAGrid) {
+        spark.conf().set("spark.hypercube.stayRows", 1);
+        if (isAGrid) {
+            spark.conf().set("spark.hypercube.cellMemory", 4 << 20);
+        }
+        Snapshots.define(spark, "owners", "SELECT id AS account, id % 5 AS tier FROM range(12000)");
+        Snapshots.define(
+                spark,
+                "t",
+                "SELECT id, id % 15000 AS src, id % 15000 - id % 3 + (id + 1) % 3 AS dst FROM range(30000)");
+        var sql = """
+                SELECT a.id, o.tier FROM t a JOIN owners o ON o.account = a.src
+                JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src AND c.id > o.tier""";
+        var report = Outcome.inABatch(spark, sql)
+                .assertAnswer(Outcome.pairwise(spark, sql))
+                .report();
+        var estimate = report.estimate();
+        assertEquals(3, estimate.blocks().get(0).atoms().size(), estimate::text);
+        assertEquals(isAGrid, !estimate.text().contains("one task joins them all"), estimate::text);
+        assertFalse(estimate.isBound(), estimate::text);
+        assertTrue(report.shuffledRows() + report.otherRows() <= estimate.rows(), report.fields()::toString);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {STAR, PAIRS, OVER_A_STAGE})
     void itOutlivesALossWithinTheFirstEstimate(String sql) {

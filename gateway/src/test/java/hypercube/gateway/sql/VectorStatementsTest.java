@@ -6,8 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.gateway.client.SessionFactory;
 import java.nio.file.Path;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.util.QueryExecutionListener;
@@ -64,10 +68,28 @@ class VectorStatementsTest {
         assertAPipelineRan("Window");
     }
 
-    @Test
-    void aDeleteDoes() throws TimeoutException {
-        engine.sql("DELETE FROM pay WHERE id IN (SELECT id FROM (" + TOTALS + ") WHERE total < 10)");
-        assertAPipelineRan("Window");
+    /** The subquery is a stage, whose plan no listener is shown. An operator of Spark's names the RDDs that it makes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeleteDoes(boolean hasVectors) throws TimeoutException {
+        Set<String> operators = ConcurrentHashMap.newKeySet();
+        var listener = new SparkListener() {
+            @Override
+            public void onStageSubmitted(SparkListenerStageSubmitted stage) {
+                stage.stageInfo().rddInfos().foreach(rdd -> rdd.scope().exists(scope -> operators.add(scope.name())));
+            }
+        };
+        engine.sparkContext().addSparkListener(listener);
+        engine.conf().set("spark.hypercube.vector", hasVectors);
+        try {
+            engine.sql("DELETE FROM pay WHERE id IN (SELECT id FROM (" + TOTALS + ") WHERE total < 10)");
+            engine.sparkContext().listenerBus().waitUntilEmpty();
+        } finally {
+            engine.conf().unset("spark.hypercube.vector");
+            engine.sparkContext().removeSparkListener(listener);
+        }
+        assertEquals(hasVectors, operators.contains("VectorPipeline"), operators::toString);
+        assertEquals(hasVectors, !operators.contains("Window"), operators::toString);
         assertEquals(964, engine.table("pay").count());
     }
 

@@ -1,6 +1,6 @@
 package hypercube.spark.ledger
 
-import scala.jdk.OptionConverters._
+import java.util.OptionalInt
 
 import hypercube.core.plan.GridPlanner
 import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
@@ -19,6 +19,8 @@ private[spark] object MostCopies {
   /**
    * For the whole cluster, or else for the given workers, so that a bound does not depend on the executors of the moment.
    * A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again.
+   *
+   * A grid may have several cells for each executor, but seldom copies a row to so many. One that would is planned again.
    */
   def of(session: SparkSession): MostCopies = {
     val cluster = ClusterModel.of(session.sparkContext)
@@ -26,7 +28,7 @@ private[spark] object MostCopies {
     val machines =
       if (cluster.sharesDriversProcess) 1 else session.sessionState.conf.getConfString(Machines, "1").trim.toInt
     val executors = cluster.executors.max(machines)
-    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, executors)
+    val cells = workers.getOrElse(executors.max(GridPlanner.mostCells(OptionalInt.empty, 1)))
     MostCopies(
       (cluster.movesToDriver + executors).max(workers.fold(0)(_ + 1)),
       if (cluster.canLoseExecutors) 2 * cells else cells,

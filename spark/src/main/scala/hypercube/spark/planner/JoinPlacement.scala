@@ -112,25 +112,36 @@ private[planner] final class JoinPlacement(
         probing(Probed(inputs(host), None), order.start(host)).map(withOutput(block, _))
       }
 
-  /** The block with its hops' lookups done first, as far as that moves none of a hop's rows. None if there is no such hop. */
-  def withHopsJoined(block: OpenBlock, inputs: Seq[LogicalPlan]): Option[HopFolding] = {
+  /**
+   * The block with its hops' lookups done first, as far as that moves none of a hop's rows. None if there is no such hop.
+   *
+   * @param mayCopy if not, the rows that are looked up must not move either
+   */
+  def withHopsJoined(block: OpenBlock, inputs: Seq[LogicalPlan], mayCopy: Boolean): Option[HopFolding] = {
     val hops = for {
       order <- orderOf(block).toSeq if inputs.exists(spread.likelyRows(_) >= leastHostRows / SmallestHopsInAHost)
       hop <- HopLookups.in(block, order)
-      joined <- lookedUp(block, hop, inputs)
+      joined <- lookedUp(block, hop, inputs, mayCopy)
     } yield joined
     Option.when(hops.nonEmpty)(new HopFolding(block, inputs, hops, errors))
   }
 
   /** A condition that may fail is left to the block, which tests it for fewer rows. */
-  private def lookedUp(block: OpenBlock, hop: HopLookups, inputs: Seq[LogicalPlan]): Option[JoinedHop] = {
+  private def lookedUp(
+      block: OpenBlock,
+      hop: HopLookups,
+      inputs: Seq[LogicalPlan],
+      mayCopy: Boolean): Option[JoinedHop] = {
     val steps = hop.steps.map(step =>
       step.copy(conditions = step.conditions.filter(test =>
         ProbeOrder.isEquality(test) || !errors.existIn(Seq(test), block.inputs))))
     val plans = steps
       .scanLeft(Option(Probed(inputs(hop.host), None))) { (before, step) =>
         val guest = inputs(step.guest)
-        before.flatMap(rows => together(rows, guest, step).orElse(withDearCopy(block)(rows, guest, step)))
+        before.flatMap { rows =>
+          if (mayCopy) together(rows, guest, step).orElse(withDearCopy(block)(rows, guest, step))
+          else together(rows, guest, step).filter(joined => InPlaceJoins.isScanned(joined.plan))
+        }
       }
       .flatten
     val done = steps.take(plans.size - 1)

@@ -91,8 +91,7 @@ private[planner] object ReducedPlan {
         .flatMap(_.asProbes(open, inputs))
         .filter(tryToOpenAccount(open.block, inputs, _))
       lazy val folded = joins
-        .filterNot(_ => needsOwnEstimate(inputs))
-        .flatMap(_.withHopsJoined(open, inputs))
+        .flatMap(_.withHopsJoined(open, inputs, mayCopy = !needsOwnEstimate(inputs)))
         .filter(ledger.isEmpty || !_.mayFailEarly)
       def multiway = folded.fold(reduced(open, open.block, children, children.indices.map(Seq(_)), ledger)) { own =>
         hasJoinedHops = true
@@ -101,7 +100,7 @@ private[planner] object ReducedPlan {
       asProbes.getOrElse(open.cube.copy(block = multiway)(open.cube.written))
     }
 
-    /** A cluster tells a join of plain tables no bound, and a hop's lookups before the block would need one. */
+    /** A cluster tells a join of plain tables no bound, and a grid whose hops look rows up in copies would need one. */
     private def needsOwnEstimate(inputs: Seq[LogicalPlan]): Boolean = mayBeLost && inputs.forall { input =>
       Repeatability.isPlain(input) && input.subqueriesAll.isEmpty &&
       input.collectLeaves().forall(leaf => !leaf.isInstanceOf[Materialized] && OpenedPlan.countedRows(leaf).isDefined)

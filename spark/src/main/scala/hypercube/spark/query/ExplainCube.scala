@@ -17,12 +17,11 @@ import hypercube.spark.logical.{
   FallbackPolicy,
   Materialized,
   MultiJoin,
-  Repeatability,
   SharedSubplan,
   UnsharedChoices
 }
 import hypercube.spark.logical.scans.OpenedPlan
-import hypercube.spark.planner.QueryReducer
+import hypercube.spark.planner.{InPlaceJoins, QueryReducer}
 import hypercube.spark.planner.bounds.ShuffleBound
 import hypercube.spark.planner.rules.RecogniseMultiJoins
 import hypercube.spark.runtime.{HypercubeConf, HypercubeSettings}
@@ -103,7 +102,7 @@ private[spark] object ExplainCube extends SparkStrategy {
     def visitApart(part: LogicalPlan): Unit = visit(PlanInternals.resume(session, part).optimizedPlan)
     def visit(plan: LogicalPlan): Unit = plan match {
       case cube @ CubeJoin(_, block, _) =>
-        val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
+        val computed = block.sources.map(_.plan).filterNot(InPlaceJoins.isScanned)
         computed.foreach(visitApart)
         if (computed.isEmpty || block.isInstanceOf[SingleCellBlock]) {
           try estimated(block, dryRun(block))

@@ -4,16 +4,8 @@ import hypercube.spark.exec.BroadcastExecution
 import hypercube.spark.exec.cell.{ReducedJoin, SingleCellBlock}
 import hypercube.spark.exec.grid.MultiwayJoinExecution
 import hypercube.spark.ledger.JoinProgress
-import hypercube.spark.logical.{
-  BroadcastBlock,
-  BroadcastJoins,
-  CubeJoin,
-  FlattenedJoins,
-  JoinBlock,
-  MultiJoin,
-  Repeatability
-}
-import hypercube.spark.planner.QueryReducer
+import hypercube.spark.logical.{BroadcastBlock, BroadcastJoins, CubeJoin, FlattenedJoins, JoinBlock, MultiJoin}
+import hypercube.spark.planner.{InPlaceJoins, QueryReducer}
 import hypercube.spark.runtime.HypercubeSettings
 import hypercube.spark.runtime.codegen.InputEvaluationException
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
@@ -105,7 +97,7 @@ private[spark] object PreparedJoins {
         val inputs =
           cell.sources.flatMap(source => withoutSteps(source.plan).collect { case input: JoinBlock => input })
         inputs.flatMap(within) :+ joins
-      case cube: CubeJoin if !cube.block.sources.map(_.plan).forall(Repeatability.isPlain) => Nil
+      case cube: CubeJoin if !cube.block.sources.map(_.plan).forall(InPlaceJoins.isScanned) => Nil
       case _ => Seq(joins)
     }
     blocksOf(withoutSteps(plan))

@@ -139,7 +139,7 @@ private[spark] final class MultiwayJoinExecution(
   }
 
   /**
-   * The cluster may have grown since the query was told its bound. If a dry run shows that the larger grid copies rows more
+   * A bound reckons with one cell for each executor of its time. If a dry run shows that a larger grid copies rows more
    * often than the bound allows, the block gets the largest grid that was reckoned with.
    */
   private def withinBound(planned: PlannedJoin, listener: QueryListener): PlannedJoin = {

@@ -31,7 +31,7 @@ private[bounds] final class JoinBound(
     .withDefaultValue(Nil)
 
   private val known = mutable.Map.empty[(Int, Seq[Expression]), KeyDegrees]
-  private val fromRoot = mutable.Map.empty[Int, Fanout]
+  private val fromRoot = mutable.Map.empty[Int, Seq[Fanout]]
 
   /** Of a key in the tuples, or of all of them if it is empty. */
   def degrees(key: Seq[Expression]): KeyDegrees = {
@@ -39,21 +39,36 @@ private[bounds] final class JoinBound(
     (if (holders.isEmpty) inputs.indices else holders)
       .map { root =>
         val own = key.filter(inputsOf(_) == Set(root))
-        val tuples = of(root, own).times(fanout(root))
+        val tuples = fanouts(root).map(of(root, own).times(_)).reduce(_.and(_))
         if (own.size == key.size) tuples else tuples.withoutBuckets
       }
       .reduce(_.and(_))
   }
 
   /** The tuples that each row of this input is in. */
-  def fanout(root: Int): Fanout = fromRoot.getOrElseUpdate(root, below(root, tree(root, Set(root), Vector.empty)))
+  def fanout(root: Int): Fanout = fanouts(root).head
+
+  /**
+   * A small table may multiply the tuples less as a product than a hub does by its key. That pays if it completes a later key, and
+   * is a waste if it could have been looked up after the hub. So where the best tree has a product, one without is tried too.
+   */
+  private def fanouts(root: Int): Seq[Fanout] = fromRoot.getOrElseUpdate(
+    root, {
+      val greedy = tree(root, Set(root), Vector.empty, avoidsProducts = false)
+      val byKeys = Option.when(greedy.exists(_.isAProduct))(tree(root, Set(root), Vector.empty, avoidsProducts = true))
+      (byKeys.toSeq :+ greedy).distinctBy(_.map(_.input)).map(below(root, _))
+    }
+  )
 
   /** The input that multiplies the tuples least comes next. */
-  @tailrec private def tree(root: Int, joined: Set[Int], edges: Vector[Edge]): Vector[Edge] =
+  @tailrec private def tree(root: Int, joined: Set[Int], edges: Vector[Edge], avoidsProducts: Boolean): Vector[Edge] =
     if (joined.size == inputs.size) edges
     else {
-      val next = inputs.indices.filterNot(joined).map(edgeTo(_, root, joined)).minBy(_.most)
-      tree(root, joined + next.input, edges :+ next)
+      val next = inputs.indices
+        .filterNot(joined)
+        .map(edgeTo(_, root, joined))
+        .minBy(edge => (avoidsProducts && edge.isAProduct, edge.most))
+      tree(root, joined + next.input, edges :+ next, avoidsProducts)
     }
 
   private def edgeTo(input: Int, root: Int, joined: Set[Int]): Edge = {
@@ -91,5 +106,7 @@ private[bounds] object JoinBound {
    * @param decided the input's equalities with all those before it, of which the parent is one
    * @param most the partners that any tuple of those has in the input
    */
-  private final case class Edge(input: Int, parent: Int, decided: Seq[Equality], most: Double)
+  private final case class Edge(input: Int, parent: Int, decided: Seq[Equality], most: Double) {
+    def isAProduct: Boolean = decided.isEmpty && most > 1
+  }
 }

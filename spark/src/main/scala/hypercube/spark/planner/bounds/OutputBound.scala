@@ -294,6 +294,8 @@ private[bounds] object OutputBound {
   /** A filter that keeps so many rows of each partition of a window, by their numbers. */
   private object TopOfEachPartition {
     def unapply(plan: LogicalPlan): Option[(Double, Seq[Expression], LogicalPlan)] = plan match {
+      case Filter(condition, Project(columns, window: Window)) if columns.forall(_.isInstanceOf[Attribute]) =>
+        unapply(Filter(condition, window))
       case Filter(condition, window: Window) =>
         val numbers = AttributeSet(window.windowExpressions.collect {
           case number @ Alias(WindowExpression(_: RowNumber, _), _) => number.toAttribute

@@ -27,7 +27,7 @@ import hypercube.spark.logical.{
   TableSnapshot
 }
 import hypercube.spark.logical.scans.OpenedPlan
-import hypercube.spark.planner.{QueryReducer, RowSpread}
+import hypercube.spark.planner.{InPlaceJoins, QueryReducer, RowSpread}
 import hypercube.spark.runtime.{DriverRuntime, HypercubeSettings}
 import hypercube.spark.runtime.scope.{QueryScope, QueryScopes}
 import org.apache.spark.SparkException
@@ -87,13 +87,14 @@ private[spark] final class ShuffleBound(
   private val placeable = new java.util.IdentityHashMap[Join, Boolean]
   private val unvisited = mutable.Map.from(estimated)
   private val stored = mutable.Set.empty[(AnyRef, Boolean, Boolean)]
+  private val laidOut = mutable.Set.empty[(AnyRef, AnyRef)]
   private val workers = HypercubeSettings.tuning(sql).workers
 
   val copies: MostCopies = MostCopies.of(session)
   private val broadcastCopies = exactly(copies.ofABroadcast)
 
-  /** A triangle's grid copies a row as often as the cube root of its cells. */
-  private val gridCopies = RowEstimate(copies.ofAGrid, math.cbrt(copies.ofAGrid))
+  /** A triangle's grid copies a row as often as the cube root of its cells. A grid has a reserve of its own, and needs no second. */
+  private val gridCopies = RowEstimate(copies.ofAGrid / reserve.most, math.cbrt(copies.ofAGrid))
 
   /** None if nothing else will move for a join. */
   def of(optimised: LogicalPlan, scope: QueryScope): Option[RowEstimate] = ofQuery(optimised, Place(), scope)
@@ -116,8 +117,10 @@ private[spark] final class ShuffleBound(
     }
 
   /** For a plan that Spark plans by itself. */
-  private def ofPart(plan: LogicalPlan, place: Place): Seq[RowEstimate] =
-    moved(plan, place.copy(mayBeReduced = place.mayBeReduced || mayReduce(plan)))
+  private def ofPart(plan: LogicalPlan, place: Place): Seq[RowEstimate] = {
+    val reduction = if (OpenedPlan.onlyScans(plan)) place.reduction else new Object
+    moved(plan, place.copy(mayBeReduced = place.mayBeReduced || mayReduce(plan), reduction = reduction))
+  }
 
   /** A term for each step that moves rows. */
   private def moved(plan: LogicalPlan, place: Place): Seq[RowEstimate] =
@@ -143,6 +146,7 @@ private[spark] final class ShuffleBound(
         val onAGrid = if (place.mayBeReduced && place.feedsAJoin) ofBlock(joins.block.onAGrid, place) else Nil
         ofChildren ++ own.map(run => exactly(run.estimate.rows.toDouble)) ++ onAGrid.map(_.unlikely)
       case join: Join if BroadcastInput.isCopiedBy(join) => ofChildren
+      case join: Join if place.isInACell && InPlaceJoins.isInOneTask(join) => ofChildren
       case join: Join =>
         val inputs = join.children.map(moved(_, place))
         val placed = if (place.isInARecursion) None else ofPlacedJoin(join, place)
@@ -190,12 +194,13 @@ private[spark] final class ShuffleBound(
       case window: Window if liesBy(window.partitionSpec) => None
       case limit: WindowGroupLimit if liesBy(limit.partitionSpec) => None
       case Aggregate(grouping, columns, child, _) =>
-        def groups = exactly(
-          ThinningOperator
-            .mostRows(boundOf(place).groups(child, grouping), input.most, GridTasksPerCore * tasks(child)))
-        val ofEachValue = if (hasDistinct(columns)) input else Zero
-        if (grouping.isEmpty) Some(ofEachValue + exactly(tasks(child)))
-        else Some(ofEachValue + (if (hasDistinct(columns) || !mergesFirst(columns)) input else input.min(groups)))
+        // A DISTINCT is first grouped by its values too, and those groups are then shuffled once more.
+        def groups = boundOf(place).groups(child, grouping ++ distinctValues(columns))
+        lazy val merged =
+          if (!mergesFirst(columns)) input
+          else input.min(exactly(ThinningOperator.mostRows(groups, input.most, GridTasksPerCore * tasks(child))))
+        val ofEachValue = if (hasDistinct(columns)) merged else Zero
+        Some(ofEachValue + (if (grouping.isEmpty) exactly(tasks(child)) else merged))
       case GlobalLimit(IntegerLiteral(limit), child) =>
         Some(exactly(limit * tasks(child)).min(RowEstimate(OutputBound.Unbounded, limit)))
       // A sort reads its input for a sample too.
@@ -238,12 +243,13 @@ private[spark] final class ShuffleBound(
 
   private def needsNoExchange(join: Join): Boolean = placeable.computeIfAbsent(join, PlanPlacedJoins.canPlan)
 
-  /** A reduction may gather a table's rows, with a reserve. It stores a computed input and lays it out by each of its keys. */
+  /** A reduction may gather a table's rows. It stores a computed input, and lays it out once by each of its keys. */
   private def ofReducing(plan: LogicalPlan, place: Place): Option[RowEstimate] =
     Option.when(place.mayBeReduced && place.counts)(plan).collect {
-      case table: LeafNode if TableSnapshot.of(table).isDefined => (rows(table, place) * 2).unlikely
+      case table: LeafNode if TableSnapshot.of(table).isDefined => rows(table, place).unlikely
+      case Materialized(_, stage) if !laidOut.add(stage -> place.reduction) => rows(plan, place).unlikely
       case _: LeafNode | _: GlobalLimit if !plan.isInstanceOf[CubeJoin] =>
-        rows(plan, place) * RowEstimate(2 + 2 * LayoutSpec.MOST_COPIES, 1)
+        rows(plan, place) * RowEstimate(2 + LayoutSpec.MOST_COPIES, 1)
     }
 
   private def ofBlock(cube: CubeJoin, place: Place): Seq[RowEstimate] = {
@@ -264,6 +270,7 @@ private[spark] final class ShuffleBound(
   private def ofSource(block: MultiJoin, source: JoinSource, place: Place): Seq[RowEstimate] = {
     val isInACell = block.isInstanceOf[SingleCellBlock]
     if (isInACell && SurvivorScan.isOneTask(source.plan)) moved(source.plan, place.copy(isInACell = true))
+    else if (isInACell && InPlaceJoins.isScanned(source.plan)) Nil
     else if (Repeatability.isPlain(source.plan)) moved(source.plan, place.copy(isInACell = isInACell))
     else {
       val read = Project(source.scanned, source.hint.foldRight(source.plan)(Filter))
@@ -429,6 +436,7 @@ private[spark] object ShuffleBound {
    * @param isInACell whether a single cell's estimate has the survivors that are read here
    * @param isAfterJoins whether the rows that feed no join are being bounded, in place of those that feed one
    * @param mayStopEarly whether a limit above may leave most of the rows here unread
+   * @param reduction is the same for all operators that one reduction would see
    */
   private final case class Place(
       feedsAJoin: Boolean = false,
@@ -437,7 +445,8 @@ private[spark] object ShuffleBound {
       isInACell: Boolean = false,
       isInARecursion: Boolean = false,
       isAfterJoins: Boolean = false,
-      mayStopEarly: Boolean = false) {
+      mayStopEarly: Boolean = false,
+      reduction: AnyRef = None) {
 
     /** Where the operator's inputs stand. */
     def below(plan: LogicalPlan): Place = plan match {
@@ -475,6 +484,11 @@ private[spark] object ShuffleBound {
 
   private def hasDistinct(columns: Seq[NamedExpression]): Boolean =
     columns.exists(_.exists(PartialFunction.cond(_) { case call: AggregateExpression => call.isDistinct }))
+
+  private def distinctValues(columns: Seq[NamedExpression]): Seq[Expression] =
+    columns.flatMap(_.collect {
+      case call: AggregateExpression if call.isDistinct => call.aggregateFunction.children
+    }.flatten)
 
   /** Spark has no first phase for a function of Python's. */
   private def mergesFirst(columns: Seq[NamedExpression]): Boolean =
