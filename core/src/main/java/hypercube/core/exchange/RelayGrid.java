@@ -16,9 +16,10 @@ public record RelayGrid(int members, int width, boolean hasShortcuts) {
     /** A connection for each pair of a thousand members has broken a network. */
     private static final int MOST_MEMBERS_WITH_SHORTCUTS = 512;
 
+    /** @param mostDirectMembers with 0 there are no shortcuts either, as in the largest clusters */
     public static RelayGrid of(int members, int mostDirectMembers) {
         int width = members <= mostDirectMembers ? 1 : (int) Math.ceil(Math.sqrt(members));
-        return new RelayGrid(members, width, members <= MOST_MEMBERS_WITH_SHORTCUTS);
+        return new RelayGrid(members, width, mostDirectMembers > 0 && members <= MOST_MEMBERS_WITH_SHORTCUTS);
     }
 
     public boolean isRelayed() {

@@ -15,6 +15,7 @@ import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.hypercube.{Lineage, ReplicatedRdd, SparkSchedulerState}
 import org.apache.spark.storage.RDDBlockId
+import org.apache.spark.storage.hypercube.StoredBlock
 
 /**
  * Computes partitions of stored rows again when both their copies are lost. Other tasks may have read the lost rows, so a
@@ -72,7 +73,7 @@ private[spark] final class StageLineage private (
   override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.FindStoredRows(task, partition, missed) =>
       val found = synchronized {
-        val other = Some(rows.blockOf(partition)).filter(_ != missed)
+        val other = Some(rows.blockOf(partition)).filter(_.name != missed)
         if (other.isEmpty) {
           failure.foreach(throw _)
           if (latest.isDone) restore(partition)
@@ -163,8 +164,8 @@ private[spark] object StageLineage {
 
   /** @param handler is held here because the driver refers to it only weakly */
   private final class Replacements(id: Int, @transient val handler: RequestHandler) extends ReplicatedRdd.Replacements {
-    override def of(partition: Int, missed: RDDBlockId, task: TaskContext): RDDBlockId = ExecutorRuntime.here
-      .ask[Option[RDDBlockId]](id, DriverRequest.FindStoredRows(task.taskAttemptId(), partition, missed))
+    override def of(partition: Int, missed: RDDBlockId, task: TaskContext): StoredBlock = ExecutorRuntime.here
+      .ask[Option[StoredBlock]](id, DriverRequest.FindStoredRows(task.taskAttemptId(), partition, missed))
       .getOrElse(SparkSchedulerState.decline(task))
   }
 }

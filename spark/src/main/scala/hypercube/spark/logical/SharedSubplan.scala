@@ -103,7 +103,10 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan, val read
       begin(own)
       val source = Option.when(canBeReadAgain)(SameRowsRdd.of(chunks, DriverRuntime.of(session.sparkContext)))
       val charged = ChargedRdd.forStoring(listener.ledger, source.getOrElse(chunks))
-      WideJobs.allowing(session.sparkContext)(ReplicatedRdd.backedBy(source, charged, twice, scope.onDiscard)(_.size))
+      val unlisted = DriverRuntime.of(session.sparkContext).unlistedBlocksFor(charged)
+      WideJobs.allowing(session.sparkContext) {
+        ReplicatedRdd.backedBy(source, charged, twice, scope.onDiscard, unlisted)(_.size)
+      }
     }
     gate.correct(query, copies * first.bytes - forecastBytes)
     listener.moved(first.copiedRows)

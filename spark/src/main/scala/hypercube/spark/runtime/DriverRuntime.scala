@@ -11,7 +11,9 @@ import scala.util.{Success, Try}
 import hypercube.spark.runtime.scope.QueryScopes
 import hypercube.spark.runtime.wide.{LaneProgress, WideJobs}
 import org.apache.spark.{SparkContext, SparkEnv}
-import org.apache.spark.sql.hypercube.{RpcEndpoints, SparkSchedulerState}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.hypercube.{Lineage, ReadsALayout, RpcEndpoints, SparkSchedulerState}
+import org.apache.spark.storage.hypercube.UnlistedBlocks
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
@@ -26,6 +28,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
   private val calls: ExecutorCalls = new ExecutorCalls(SparkEnv.get, rpc, peers)
 
+  private[runtime] val sweeper: BlockSweeper = new BlockSweeper(this)
   val broadcasts: TreeBroadcasts = new TreeBroadcasts(this)
   val laneProgress: LaneProgress = new LaneProgress
   val wideJobs: WideJobs = new WideJobs(this)
@@ -72,11 +75,19 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   }
 
   /**
-   * Deletes one of Spark's shuffles. After a failed fetch, Spark forgets a living executor's block manager until its next
-   * heartbeat, and would leave its files there for good. So each executor is also told directly.
+   * For rows that are computed from a layout, since every query of a night may store thousands of partitions. None if Spark's
+   * master is to list their blocks.
+   */
+  def unlistedBlocksFor(rows: RDD[_]): Option[UnlistedBlocks] =
+    Option.when(ReadsALayout.anyOf(Lineage.of(rows)) && !scheduler.needsListedBlocks)(sweeper)
+
+  /**
+   * Deletes one of Spark's shuffles, by a command down the tree. Spark tells the executors that take none. But after a failed
+   * fetch it forgets a living executor's block manager until its next heartbeat, so such a one is first made to take commands.
    */
   def removeShuffle(id: Int): Unit = {
-    val forgotten = scheduler.executors -- scheduler.locations.keys
+    val areAllTold = scheduler.executors.forall(executorMemory.keySet)
+    val forgotten = if (areAllTold) Set.empty[String] else scheduler.executors -- scheduler.locations.keys
     try {
       greet(
         forgotten
@@ -84,7 +95,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
           .map(executor => executor -> scheduler.locationOf("unknown", executor))
           .toMap)
       askAll(ExecutorCommand.RemoveShuffle(id), DriverRuntime.LongestRemoval)
-    } finally scheduler.removeShuffle(id)
+    } finally scheduler.removeShuffle(id, areAllTold)
   }
 
   /** Dynamic allocation starts an executor only for a task that waits. That task may never run, if others take the slots. */
@@ -163,8 +174,10 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     val reply = Try {
       val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
       val handler = handlers.get(round).flatMap(weak => Option(weak.get))
-      if (request == DriverRequest.ListPeers) peers.list()
-      else handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+      request match {
+        case DriverRequest.ListPeers(knownHash) => peers.list().map(Some(_).filter(_.hashCode != knownHash))
+        case _ => handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+      }
     } match {
       case Success(later: Future[_]) => later
       case now => Future.fromTry(now)

@@ -26,6 +26,9 @@ private[spark] object PeerRequest {
 
   /** Goes to a relay, and from there to the mapper. Answered with the first few pieces, or with none after a failure. */
   final case class ReadTiles(mapper: PeerAddress, round: Int, pieces: Array[TilePiece]) extends PeerRequest
+
+  /** Answered with a piece of a broadcast, or with no bytes. A receiver that lacks it asks the first of `route`. */
+  final case class ReadBroadcast(id: Long, piece: Int, route: List[PeerAddress]) extends PeerRequest
 }
 
 /** @param networkBytes what the request and the answer took on the wire */
@@ -35,10 +38,14 @@ private[spark] final case class PeerAnswer(bytes: Array[Byte], networkBytes: Lon
 private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRuntime) {
   private var opened: Option[PeerEndpoint] = None
   private val silent = new ConcurrentHashMap[(PeerAddress, Class[_]), Deadline]().asScala
+  private val list: PeerList = new PeerList(runtime)
 
   def address: PeerAddress = if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else endpoint.address
 
   def isHere(peer: PeerAddress): Boolean = peer.executor == env.executorId
+
+  /** Every executor that takes requests, in the order of the grid, as of a few seconds ago. */
+  def members(): Vector[PeerAddress] = list.recent()
 
   def grid(members: Int): RelayGrid = PeerEndpoint.grid(env.conf, members)
 
@@ -97,6 +104,7 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
       case PeerRequest.PackSurvivors(set, shards) => Future.successful(runtime.survivors.pack(set, shards))
       case PeerRequest.GatherSurvivors(set, shards) => runtime.survivors.gather(set, shards).asScala
       case tiles: PeerRequest.ReadTiles => runtime.tileRelay.serve(tiles).asScala
+      case piece: PeerRequest.ReadBroadcast => Future.successful(runtime.broadcastRelay.serve(piece))
     }
   }(runtime.waitingThreads)
 }

@@ -15,6 +15,7 @@ import hypercube.spark.exec.grid.{
   ExecutorJoinState,
   ScanTaskDescriptor,
   ShuffleBuffers,
+  ShuffleRelay,
   SplitCache,
   TileRelay
 }
@@ -31,6 +32,7 @@ import org.apache.spark.sql.hypercube.{
   ShuffleFiles,
   SparkSchedulerState
 }
+import org.apache.spark.storage.hypercube.UnlistedBlocks
 
 /** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
@@ -70,6 +72,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val peers = new ExecutorPeers(env, this)
   private[spark] val survivors = new SurvivorTransport(this)
   private[spark] val tileRelay = new TileRelay(this)
+  private[runtime] val broadcastRelay: BroadcastRelay = new BroadcastRelay(peers, broadcasts)
   private val lanes: Lanes = new Lanes(cores, (job, failed) => ask[Any](job, failed))
 
   private val commandThread: ExecutorService = Executors.newSingleThreadExecutor(daemons("commands"))
@@ -79,8 +82,11 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[runtime] val relay: CallRelay =
     new CallRelay(inbox, ExecutorCalls.timer, (address, request) => peers.passOn(ExecutorCalls.read(address), request))
 
-  /** It takes commands as soon as it exists, so it comes last. */
+  /** It takes commands as soon as it exists, so it comes after all that serves them. */
   private val rpc = new RpcEndpoints.Executor(env, inbox.id, relay.serve(_).asScala)
+
+  UnlistedBlocks.stopReporting(env)
+  if (ShuffleFiles.areOurs(env)) new ShuffleRelay(this).install(env)
 
   /** Runs a pass over one split, in a task that can scan it. */
   def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
@@ -129,8 +135,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.PutBroadcast(id, value) =>
       broadcasts.put(id, value)
       Future.successful(Array.emptyByteArray)
-    case ExecutorCommand.RemoveBroadcast(id) =>
-      Future { broadcasts.remove(id); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.RemoveBlocks(rdds, ids) =>
+      Future { rdds.foreach(storage.removeRdd); ids.foreach(broadcasts.remove); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.ListBlocks(rdd) => Future(MessageSerializer.write(storage.blocksOf(rdd)))(waitingThreads)
     case each: ExecutorCommand.ForMembers => layouts.handle(each.generation, each.read(part))
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)

@@ -54,8 +54,8 @@ object DriverRequest {
       mayMove: Boolean)
       extends DriverRequest
 
-  /** Answered with the `PeerAddress` of every executor, in the order of the relay grid. */
-  case object ListPeers extends DriverRequest
+  /** Answered with the `PeerAddress` of every executor, in the order of the relay grid, or with None if that list has this hash. */
+  final case class ListPeers(knownHash: Int) extends DriverRequest
 
   /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
   case object Descriptor extends DriverRequest
@@ -167,7 +167,10 @@ object ExecutorCommand {
   final case class RemoveShuffle(shuffle: Int) extends ExecutorCommand
 
   final case class PutBroadcast(id: Long, value: Any) extends ExecutorCommand
-  final case class RemoveBroadcast(id: Long) extends ExecutorCommand
+  final case class RemoveBlocks(rdds: Seq[Int], broadcasts: Seq[Long]) extends ExecutorCommand
+
+  /** Answered with the names of the RDD's blocks that the executor has. */
+  final case class ListBlocks(rdd: Int) extends ExecutorCommand
 
   final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
   final case class ForMembers(generation: Int) extends WithPart[LayoutCommand]

@@ -8,14 +8,20 @@ import scala.util.Try
 
 import org.apache.spark.SparkEnv
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.sql.hypercube.BroadcastBlocks
+import org.apache.spark.broadcast.hypercube.BroadcastRoutes
+import org.apache.spark.sql.hypercube.{BroadcastBlocks, PeerEndpoint, ShuffleFiles}
 
 /**
  * Makes Spark's broadcasts whose small values go down the executors' tree. Fetching and removing one would otherwise cost the
  * driver eight messages for each executor. An executor that has missed the value still fetches it in Spark's way.
+ *
+ * In our own drivers, all other broadcasts are removed by the tree too, and a large cluster fetches them by a [[BroadcastRelay]].
  */
-private[spark] final class TreeBroadcasts(runtime: DriverRuntime) {
-  private val blocks: BroadcastBlocks = new BroadcastBlocks(SparkEnv.get)
+private[spark] final class TreeBroadcasts(runtime: DriverRuntime) extends BroadcastRoutes {
+  private val env: SparkEnv = SparkEnv.get
+  private val blocks: BroadcastBlocks = new BroadcastBlocks(env)
+
+  if (!runtime.cluster.sharesDriversProcess && ShuffleFiles.areOurs(env)) install(env)
 
   /**
    * As with Spark's, it lasts until nobody on the driver refers to it.
@@ -28,25 +34,26 @@ private[spark] final class TreeBroadcasts(runtime: DriverRuntime) {
     else {
       val broadcast = blocks.create(value)
       val id = broadcast.id
-      TreeBroadcasts.cleaner.register(broadcast, () => if (!runtime.context.isStopped) Try(destroy(id)): Unit)
+      TreeBroadcasts.cleaner.register(broadcast, () => if (!runtime.context.isStopped) Try(remove(id, fromDriver = true)): Unit)
       runtime.askAll(ExecutorCommand.PutBroadcast(id, value), TreeBroadcasts.Patience)
       broadcast
     }
 
   /** Frees the executors' copies. They fetch it again if it is used later. */
-  def unpersist(id: Long): Unit = {
-    val told = runtime.executorMemory.keySet
-    runtime.tell(told, ExecutorCommand.RemoveBroadcast(id))
-    if (!runtime.context.isStopped && !runtime.scheduler.executors.forall(told)) blocks.removeFromExecutors(id)
-  }
+  def unpersist(id: Long): Unit = runtime.sweeper.removeBroadcast(id)
 
-  private def destroy(id: Long): Unit = try unpersist(id)
-  finally blocks.remove(id)
+  override protected def courier: Option[BroadcastRoutes.Courier] =
+    Option.when(PeerEndpoint.grid(env.conf, runtime.cluster.executors).isRelayed)(BroadcastRelay.Courier)
+
+  override protected def remove(id: Long, fromDriver: Boolean): Unit = {
+    unpersist(id)
+    if (fromDriver) blocks.remove(id)
+  }
 }
 
 private object TreeBroadcasts {
 
-  /** A relay sends up to 64 copies. Spark's executors share that work for a larger value. */
+  /** A relay sends up to 64 copies. The executors share that work for a larger value. */
   private val MostBytes: Long = 1 << 20
 
   /** Spark's tasks may overtake the value, and would then fetch it a second time. */

@@ -9,6 +9,7 @@ import hypercube.core.tile.{ColumnarRows, InputChunk}
 import hypercube.spark.layout.ExecutorLayouts
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.storage.RDDBlockId
 
 /** A chunk as an earlier pass of the round left it, and the indexes of the key filters already applied to it. */
 private[grid] final case class FilteredChunk(chunk: InputChunk, applied: Set[Int])
@@ -30,6 +31,8 @@ private[spark] final class ChunkReader(
         cache.get[InputChunk](cacheId, split).map(_.iterator.map(again(source, _))).orElse {
           survivors.flatMap(layouts.local(_, split - sourceScan.firstSplit)).map(scanned(split, _))
         }
+      case InputCaching.InBlocks(rdd, numbers) =>
+        cache.stored[ColumnarRows](RDDBlockId(rdd, numbers(split - sourceScan.firstSplit))).map(scanned(split, _))
       case InputCaching.BySpark => None
     }
   }
@@ -42,7 +45,7 @@ private[spark] final class ChunkReader(
         val chunks = scan.flatMap(select(source, _))
         cache.through(cacheId, split, if (keepsItsOrder) chunks.map(_.combined) else chunks).map(once(source, _))
       // These rows may come in another order next time, so they must not be combined.
-      case InputCaching.BySpark => scan.flatMap(selected(source, _))
+      case InputCaching.BySpark | _: InputCaching.InBlocks => scan.flatMap(selected(source, _))
     }
   }
 
@@ -50,6 +53,7 @@ private[spark] final class ChunkReader(
     val sourceScan = scanTask.sourceScans(scanTask.sourceOf(split))
     sourceScan.caching match {
       case InputCaching.ForJoin(cacheId, _, _) => cache.has(cacheId, split)
+      case InputCaching.InBlocks(rdd, numbers) => cache.hasStored(RDDBlockId(rdd, numbers(split - sourceScan.firstSplit)))
       case InputCaching.BySpark => false
     }
   }

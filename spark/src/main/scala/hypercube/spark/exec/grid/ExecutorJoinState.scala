@@ -40,7 +40,7 @@ final class ExecutorJoinState private[spark] (val id: Int, runtime: ExecutorRunt
 
   /** By mapper. It must not be called before the outputs have been located. */
   private[grid] def tileRoutes: Map[String, TileRoute] = {
-    if (routes.isEmpty) routes = Some(runtime.tileRelay.routes(id, outputs.map(_.server).toSet))
+    if (routes.isEmpty) routes = Some(runtime.tileRelay.routes(outputs.map(_.server).toSet))
     routes.get
   }
 

@@ -55,6 +55,11 @@ private[grid] final class InputPassRunner(
 
     /** By split, the executor that has it in memory. */
     val locations: concurrent.Map[Int, String] = new ConcurrentHashMap[Int, String]().asScala
+
+    def keptBy(split: Int, executor: String): Unit = {
+      locations(split) = executor
+      Some(scan).collect { case kept: KeptInputRdd => kept }.foreach(_.keptBy(split, executor))
+    }
   }
 
   private val opened = block.sources.zipWithIndex.map { case (source, index) =>
@@ -126,7 +131,7 @@ private[grid] final class InputPassRunner(
       result = pass.mergeAll(result ++ passResult.result)
       missing --= passResult.splits
       for (split <- passResult.splits if passResult.kept; source = wanted.sourceOf(split)) {
-        opened(source).locations(split - sourceScans(source).firstSplit) = passResult.executor
+        opened(source).keptBy(split - sourceScans(source).firstSplit, passResult.executor)
       }
     }
     def askHolders(): Unit = {
@@ -215,20 +220,30 @@ private[grid] final class InputPassRunner(
     // A user's code may ask a database, so its rows are kept for every pass and every action.
     val runsUsersCode = Repeatability.runsUsersCode(source.plan)
     def checked = if (runsUsersCode || Repeatability.readsFiles(source.plan)) SameRowsRdd.of(scan, runtime) else scan
+    val unlisted = runtime.unlistedBlocksFor(scan)
+    // Computing another block's output again would shuffle that block's rows again.
+    val outlivesRound = runsUsersCode || FlattenedJoins.rounds(source.plan) > 0
     if (Repeatability.isPlain(source.plan) && !runsUsersCode)
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
+      val (charged, twice) = (ChargedRdd.forStoring(ledger, scan), runtime.cluster.canLoseExecutors)
       val stored = WideJobs.allowing(runtime.context) {
-        ReplicatedRdd.of(ChargedRdd.forStoring(ledger, scan), runtime.cluster.canLoseExecutors, scope.onDiscard)(_.size)
+        ReplicatedRdd.backedBy(None, charged, twice, scope.onDiscard, unlisted)(_.size)
       }
       for (query <- QueryStatsRegistry.current(session)) StageLineage.of(stored, scan, scope, query.listener)(_ => ())
-      new OpenedSource(stored, InputCaching.BySpark)
+      val blocks = Array.tabulate(stored.getNumPartitions)(stored.blockOf)
+      val held = new OpenedSource(stored, InputCaching.InBlocks(stored.id, blocks.map(_.name.splitIndex)))
+      blocks.indices.foreach(split => held.keptBy(split, blocks(split).holders.head))
+      held
     } else if (!runsUsersCode && LanePlacement.staysInLayout(scan)) {
       new OpenedSource(checked, InputCaching.ForJoin(scan.id, None, keepsItsOrder = false))
+    } else if (!outlivesRound && unlisted.isDefined) {
+      val kept = new KeptInputRdd(checked, unlisted.get)
+      lease.onRelease(kept.release())
+      new OpenedSource(kept, InputCaching.InBlocks(kept.id, kept.partitions.map(own => kept.blockOf(own.index).splitIndex)))
     } else {
       val kept = checked.persist(StorageLevel.MEMORY_AND_DISK)
-      // Computing another block's output again would shuffle that block's rows again.
-      if (runsUsersCode || FlattenedJoins.rounds(source.plan) > 0) scope.onDiscard(() => kept.unpersist())
+      if (outlivesRound) scope.onDiscard(() => kept.unpersist())
       else lease.onRelease(kept.unpersist())
       new OpenedSource(kept, InputCaching.BySpark)
     }

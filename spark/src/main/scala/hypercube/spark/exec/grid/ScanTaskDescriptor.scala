@@ -20,6 +20,9 @@ object InputCaching {
   final case class ForJoin(cacheId: Int, survivors: Option[SurvivorSet], keepsItsOrder: Boolean = true)
       extends InputCaching
 
+  /** As scanned, in blocks of an RDD that have these numbers. A holder can read those in its memory without a task. */
+  final case class InBlocks(rdd: Int, numbers: Array[Int]) extends InputCaching
+
   /** As scanned, in Spark's own cache, because computing them again would move rows, run a user's code or give other rows. */
   case object BySpark extends InputCaching
 }

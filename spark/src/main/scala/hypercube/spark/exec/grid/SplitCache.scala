@@ -3,6 +3,7 @@ package hypercube.spark.exec.grid
 import scala.collection.mutable
 
 import org.apache.spark.sql.hypercube.ExecutorStorage
+import org.apache.spark.storage.RDDBlockId
 
 /** The splits that an executor has scanned, for as long as Spark's memory manager lets it keep them. */
 private[spark] final class SplitCache(storage: ExecutorStorage) {
@@ -40,6 +41,12 @@ private[spark] final class SplitCache(storage: ExecutorStorage) {
   }
 
   def has(cacheId: Int, split: Int): Boolean = whole(cacheId, split).isDefined
+
+  /** A split that was stored as one block, if that is in memory. */
+  def stored[T](block: RDDBlockId): Option[Iterator[T]] = storage.inMemory(block).map(_.asInstanceOf[Iterator[T]])
+
+  /** Whether that block is here, in memory or on disk. */
+  def hasStored(block: RDDBlockId): Boolean = storage.has(block)
 
   def evict(cacheId: Int): Unit = synchronized(cacheIds(cacheId)).foreach(discard(cacheId, _))
 

@@ -2,10 +2,8 @@ package hypercube.spark.exec.grid
 
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
 
-import scala.util.Try
-
 import hypercube.core.exchange.{ByteReader, ByteWriter, MemoryQueue}
-import hypercube.spark.runtime.{DriverRequest, ExecutorRuntime, PeerAnswer, PeerRequest}
+import hypercube.spark.runtime.{ExecutorRuntime, PeerAnswer, PeerRequest}
 import org.apache.spark.sql.hypercube.{PeerAddress, ShuffleServer}
 
 /** A run of tiles in one segment of a map output. */
@@ -23,9 +21,9 @@ private[spark] final class TileRelay(runtime: ExecutorRuntime) {
   private val inFlight = new ConcurrentHashMap[PeerAddress, MemoryQueue]
 
   /** By executor, for those that are in neither the row nor the column of this one. */
-  def routes(round: Int, mappers: Set[ShuffleServer]): Map[String, TileRoute] = {
+  def routes(mappers: Set[ShuffleServer]): Map[String, TileRoute] = {
     val isRelayed = runtime.peers.grid(mappers.size).isRelayed
-    val members = if (isRelayed) runtime.ask[Vector[PeerAddress]](round, DriverRequest.ListPeers) else Vector.empty
+    val members = if (isRelayed) runtime.peers.members() else Vector.empty
     val (grid, self) = (runtime.peers.grid(members.size), members.indexWhere(runtime.peers.isHere))
     members.indices
       .filter(mapper => self >= 0 && grid.nextHop(self, mapper) != mapper)
@@ -34,14 +32,26 @@ private[spark] final class TileRelay(runtime: ExecutorRuntime) {
   }
 
   /** Waits for the first few of the pieces, and gives none if the relay or the mapper has failed. */
-  def fetch(route: TileRoute, round: ExecutorJoinState, pieces: Seq[TilePiece]): Seq[Array[Byte]] = {
-    val request = PeerRequest.ReadTiles(route.mapper, round.id, pieces.take(TileRelay.MostPieces).toArray)
-    Try(runtime.peers.ask(route.relay, request).get()).toOption.toSeq.flatMap { answer =>
-      // The ledger has the tiles' own bytes once.
-      round.overheadBytes.add(2 * answer.networkBytes - answer.bytes.length)
-      val in = new ByteReader(answer.bytes)
-      Seq.unfold(in)(_ => Option.when(in.hasMore)(in.bytes(in.smallNumber()) -> in))
+  def fetch(route: TileRoute, round: ExecutorJoinState, pieces: Seq[TilePiece]): Seq[Array[Byte]] =
+    request(route, round.id, pieces, round.overheadBytes.add).get()
+
+  /**
+   * The same without waiting. The answer comes on a thread that may block.
+   *
+   * @param overhead is told what the wire carried beside the pieces' own bytes, which the ledger has once
+   */
+  private[grid] def request(
+      route: TileRoute,
+      shuffle: Int,
+      pieces: Seq[TilePiece],
+      overhead: Long => Unit): CompletableFuture[Seq[Array[Byte]]] = {
+    def unpack(answer: PeerAnswer): Seq[Array[Byte]] = {
+      overhead(2 * answer.networkBytes - answer.bytes.length)
+      Seq.unfold(new ByteReader(answer.bytes))(in => Option.when(in.hasMore)(in.bytes(in.smallNumber()) -> in))
     }
+    runtime.peers
+      .ask(route.relay, PeerRequest.ReadTiles(route.mapper, shuffle, pieces.take(TileRelay.MostPieces).toArray))
+      .handleAsync((answer, _) => Option(answer).toSeq.flatMap(unpack), runtime.waitingThreads)
   }
 
   /** As the mapper or as a relay. A failure would be held against this executor, so the answer is empty instead. */

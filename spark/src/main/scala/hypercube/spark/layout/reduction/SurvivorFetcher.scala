@@ -62,23 +62,29 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
 
   /**
    * For a heavy key, which has a few rows in each of perhaps thousands of shards. A round trip for each would take seconds,
-   * so it asks for more shards at once as long as their rows take little memory.
+   * so all are counted at once. Those that have rows are then fetched in waves, which grow while they take little memory.
    */
-  def inWaves(shards: Seq[Int]): Iterator[ColumnarRows] =
+  def inWaves(shards: Seq[Int]): Iterator[ColumnarRows] = Iterator.single(shards).map(count).flatMap { counts =>
     Iterator
-      .unfold((shards, 1)) { case (left, width) =>
+      .unfold((shards.filter(counts(_) > 0), SurvivorFetcher.FirstWaveRows)) { case (left, mostRows) =>
         Option.when(left.nonEmpty) {
-          val blocks = take(left.take(width))
+          val width = left.iterator.map(counts).scanLeft(0L)(_ + _).drop(1).takeWhile(_ <= mostRows).size.max(1)
+          val blocks = take(left.take(width), counts)
           val isSmall = blocks.map(_.header.length.toLong).sum * SurvivorFetcher.WaveGrowth <= SurvivorFetcher.WaveBytes
-          blocks -> (left.drop(width), if (isSmall) width * SurvivorFetcher.WaveGrowth else width)
+          blocks -> (left.drop(width), if (isSmall) mostRows * SurvivorFetcher.WaveGrowth else mostRows)
         }
       }
-      .flatMap(_.iterator.map(block => read(Seq(block))))
+      .flatMap(readEach)
+  }
 
-  private def fetched(shard: Int): Iterator[ColumnarRows] = inWaves(Seq(shard))
+  private def fetched(shard: Int): Iterator[ColumnarRows] =
+    if (areHere(Seq(shard))) readEach(take(Seq(shard), _ => 0L)) else inWaves(Seq(shard))
 
-  private def take(shards: Seq[Int]): Seq[TileBlock] = {
-    val rows = if (areHere(shards)) 0L else countRemote(shards)
+  private def readEach(blocks: Seq[TileBlock]): Iterator[ColumnarRows] = blocks.iterator.map(block => read(Seq(block)))
+
+  private def take(shards: Seq[Int], counts: Int => Long): Seq[TileBlock] = {
+    val location = awaitLocation()
+    val rows = shards.filterNot(shard => runtime.peers.isHere(location.ownerOf(shard))).map(counts).sum
     if (rows > 0) runtime.ask[Any](handler, DriverRequest.ChargeShards(planned.atom, keys, shards.toVector, rows))
     fetch(shards)
     if (remoteRows != rows) report(remoteRows - rows) else if (networkBytes > 0) reportAtTheEnd
@@ -88,7 +94,7 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   }
 
   /** The driver does not know how many survivors a shard has. Blocks without columns tell that, and move no row. */
-  private def countRemote(shards: Seq[Int]): Long = {
+  private def count(shards: Seq[Int]): Map[Int, Long] = {
     val counter = new SurvivorFetcher(handler, planned.copy(columns = Array.empty), keys, task)
     counter.hasDoubts = hasDoubts
     counter.latest = latest
@@ -96,7 +102,8 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
     hasDoubts = counter.hasDoubts
     latest = counter.latest
     networkBytes += counter.networkBytes
-    counter.remoteRows
+    if (networkBytes > 0) reportAtTheEnd
+    counter.arrived.view.mapValues(_.map(_.header.rows.toLong).sum).toMap
   }
 
   /** All in one chunk. They are charged before they move, unless they have no account because none can move. */
@@ -123,6 +130,13 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
     locate().fold(pause())(fetchFrom(_, shards))
     fetch(shards.filterNot(arrived.contains))
+  }
+
+  @tailrec private def awaitLocation(): SurvivorLocation = locate() match {
+    case Some(location) => location
+    case None =>
+      pause()
+      awaitLocation()
   }
 
   private def pause(): Unit =
@@ -186,6 +200,7 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
 private[spark] object SurvivorFetcher {
   private val PollMillis = 50L
   private val SilenceMillis = 400L
+  private val FirstWaveRows = 16384L
   private val WaveGrowth = 4
   private val WaveBytes = 16L << 20
 

@@ -15,6 +15,11 @@ private[spark] trait LayoutRows extends ReadsALayout {
   def holderOf(partition: Int): Option[String]
 }
 
+/** An RDD that keeps each partition on the executor that has computed it. */
+private[spark] trait KeptRows {
+  def keeperOf(partition: Int): Option[String]
+}
+
 /**
  * Finds the executor whose lanes are to compute a partition. Lanes take only partitions that are computed from a layout,
  * from stored rows and from finished shuffles, with no grid on the way.
@@ -50,7 +55,8 @@ private final class LanePlacement(executors: Set[String], shuffles: Set[Int]) {
         case shuffle: ShuffleDependency[_, _, _] if shuffles(shuffle.shuffleId) => Nil
         case _ => Seq(None)
       }
-      Option.when(below.forall(_.isDefined))(Step(rdd, partition) :: below.flatMap(_.get).toList)
+      val isKept = PartialFunction.cond(rdd) { case kept: KeptRows => kept.keeperOf(partition).exists(executors) }
+      Option.when(below.forall(_.isDefined))(Step(rdd, partition) :: (if (isKept) Nil else below.flatMap(_.get).toList))
   }
 }
 

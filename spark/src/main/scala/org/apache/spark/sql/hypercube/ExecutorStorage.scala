@@ -46,6 +46,19 @@ final class ExecutorStorage(env: SparkEnv) {
     env.blockManager.removeBlock(RDDBlockId(cacheId, number), tellMaster = false)
   }
 
+  /** The values of a stored block, if they are in memory as objects. It takes no lock, and so needs no task. */
+  def inMemory(block: RDDBlockId): Option[Iterator[Any]] = env.blockManager
+    .getStatus(block)
+    .filter(_.storageLevel.deserialized)
+    .flatMap(_ => env.blockManager.memoryStore.getValues(block))
+
+  def has(block: RDDBlockId): Boolean = env.blockManager.getStatus(block).exists(_.isCached)
+
+  def blocksOf(rdd: Int): Seq[RDDBlockId] =
+    env.blockManager.getMatchingBlockIds(_.isRDD).flatMap(_.asRDDId).filter(own => own.rddId == rdd && has(own)).toVector
+
+  def removeRdd(rdd: Int): Unit = env.blockManager.removeRdd(rdd)
+
   /** Executors on one computer may have different addresses. Only Linux tells its own name without asking the network. */
   private def diskOf(folder: Path): String =
     Try(s"${Files.readString(Path.of("/proc/sys/kernel/hostname")).strip}:${Files.getAttribute(folder, "unix:dev")}")

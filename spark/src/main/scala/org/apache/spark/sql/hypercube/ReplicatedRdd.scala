@@ -1,5 +1,7 @@
 package org.apache.spark.sql.hypercube
 
+import java.lang.ref.Cleaner
+
 import scala.annotation.tailrec
 import scala.concurrent.duration._
 import scala.reflect.ClassTag
@@ -10,10 +12,8 @@ import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEn
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.ExecutorCacheTaskLocation
-import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.IsExecutorAlive
-import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
-import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId, StorageLevel}
-import org.apache.spark.util.RpcUtils
+import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId}
+import org.apache.spark.storage.hypercube.{BlockPeers, StoredBlock, UnlistedBlocks}
 
 /**
  * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
@@ -23,8 +23,13 @@ import org.apache.spark.util.RpcUtils
  *
  * @param source where the rows can be read again after all, by any task, if both copies are lost
  * @param twice false where no executor can be lost, so that one copy is enough
+ * @param unlisted None if Spark's master is to list the blocks
  */
-final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Option[RDD[T]], twice: Boolean)
+final class ReplicatedRdd[T: ClassTag] private (
+    owner: SparkContext,
+    source: Option[RDD[T]],
+    private val twice: Boolean,
+    @transient private val unlisted: Option[UnlistedBlocks])
     extends RDD[T](owner, Nil) {
   @transient @volatile private var stored: Array[ReplicatedRdd.Stored] = _
   @transient private var took: FiniteDuration = _
@@ -34,13 +39,13 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   def rows: Long = stored.map(_.rows).sum
 
   /** What one copy takes in memory, or before it is compressed for the disk. */
-  def bytes: Long = stored.map(_.bytes).sum
+  def bytes: Long = stored.map(_.block.bytes).sum
 
   /** How many rows were sent to a second executor. */
   def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
 
   /** What those rows take where they are stored. */
-  def copiedBytes: Long = stored.filter(_.isCopied).map(_.bytes).sum
+  def copiedBytes: Long = stored.filter(_.isCopied).map(_.block.bytes).sum
 
   /** Whether there was no second executor for some partition. */
   def lacksACopy: Boolean = twice && !stored.forall(_.isCopied)
@@ -49,16 +54,18 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   def isLost: Boolean = source.isEmpty && lostPartitions.nonEmpty
 
   def lostPartitions: Seq[Int] = {
-    val holders = context.env.blockManager.master.getLocations(stored.map[BlockId](_.block))
-    holders.indices.filter(holders(_).isEmpty)
+    val names = stored.toIndexedSeq.map(_.block.name)
+    def listed = context.env.blockManager.master.getLocations(names.toArray[BlockId]).map(_.nonEmpty)
+    val isHeld = unlisted.fold(listed)(blocks => names.map(blocks.held(id)))
+    names.indices.filterNot(isHeld)
   }
 
   private[hypercube] def wasStoredFromALayout: Boolean = isFromALayout
 
   def storingTime: FiniteDuration = took
 
-  /** The name under which the partition was last stored. */
-  def blockOf(partition: Int): RDDBlockId = stored(partition).block
+  /** As the partition was last stored. */
+  def blockOf(partition: Int): StoredBlock = stored(partition).block
 
   /** What the tasks of these partitions fetched from Spark's shuffles, and their second copies. */
   def rowsMovedToStore(partitions: Seq[Int]): Long =
@@ -69,7 +76,7 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
 
   /** Computes the partitions anew. It throws, and replaces none, unless each has the same rows as before, in any order. */
   def storeAgain(chunks: RDD[ColumnarRows], partitions: Seq[Int]): Unit = {
-    val again = ReplicatedRdd.storeAll(id, twice, chunks, partitions)(_.size).map(own => own.index -> own).toMap
+    val again = ReplicatedRdd.storeAll(this, chunks, partitions)(_.size).map(own => own.index -> own).toMap
     if (again.exists { case (index, own) => own.rows != stored(index).rows || own.digest != stored(index).digest }) {
       throw new IllegalStateException("A partition gave other rows than at first")
     }
@@ -89,10 +96,10 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext, source: Opt
   override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
     val own = partition.asInstanceOf[ReplicatedRdd.Stored]
     def again = source.zip(own.ofSource).map { case (rows, split) => rows.iterator(split, task) }
-    @tailrec def read(block: RDDBlockId): Iterator[T] =
-      SparkEnv.get.blockManager.get[T](block).map(_.data.asInstanceOf[Iterator[T]]).orElse(again) match {
+    @tailrec def read(block: StoredBlock): Iterator[T] =
+      block.read[T]().orElse(again) match {
         case Some(rows) => rows
-        case None => read(replacements.getOrElse(throw ReplicatedRdd.everyCopyLost).of(own.index, block, task))
+        case None => read(replacements.getOrElse(throw ReplicatedRdd.everyCopyLost).of(own.index, block.name, task))
       }
     new InterruptibleIterator(task, read(own.block))
   }
@@ -119,27 +126,27 @@ object ReplicatedRdd extends Logging {
   val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since there was " +
     "no other. The query fails if that executor is lost."
 
-  private val MostFailedPeers = 3
+  private val cleaner: Cleaner = Cleaner.create()
   private val LongestRetrying = 30.seconds
   private val RetryMillis = 200L
 
   private final case class Stored(
       index: Int,
-      block: RDDBlockId,
+      block: StoredBlock,
       location: String,
       rows: Long,
-      bytes: Long,
-      isCopied: Boolean,
       digest: Long,
       fetchedRows: Long,
       ofSource: Option[Partition] = None)
-      extends Partition
+      extends Partition {
+    def isCopied: Boolean = block.holders.size > 1
+  }
 
   /** Tells a task where else a partition is. */
   trait Replacements extends Serializable {
 
     /** Another block with the same rows. It ends the task if there is none, or none yet. */
-    def of(partition: Int, missed: RDDBlockId, task: TaskContext): RDDBlockId
+    def of(partition: Int, missed: RDDBlockId, task: TaskContext): StoredBlock
   }
 
   def everyCopyLost: CodedException = new CodedException(
@@ -159,81 +166,83 @@ object ReplicatedRdd extends Logging {
    * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
    */
   def of[T: ClassTag](batches: RDD[T], twice: Boolean, own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] =
-    backedBy(None, batches, twice, own)(rowsIn)
+    backedBy(None, batches, twice, own, None)(rowsIn)
 
   /** The same, where the source may give the same partitions again with no shuffle, or fail. */
-  def backedBy[T: ClassTag](source: Option[RDD[T]], batches: RDD[T], twice: Boolean, own: Runnable => Unit)(
-      rowsIn: T => Int): ReplicatedRdd[T] = {
+  def backedBy[T: ClassTag](
+      source: Option[RDD[T]],
+      batches: RDD[T],
+      twice: Boolean,
+      own: Runnable => Unit,
+      unlisted: Option[UnlistedBlocks])(rowsIn: T => Int): ReplicatedRdd[T] = {
     val context = batches.context
-    val replicated = new ReplicatedRdd[T](context, source, twice)
-    context.cleaner.foreach(_.registerRDDForCleanup(replicated))
+    val replicated = new ReplicatedRdd[T](context, source, twice, unlisted)
     val id = replicated.id
-    own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
+    unlisted.fold(context.cleaner.foreach(_.registerRDDForCleanup(replicated)))(removeWhenUnused(replicated, id, _))
+    own { () =>
+      if (!context.isStopped && !replicated.isAwaited)
+        unlisted.fold(context.unpersistRDD(id, blocking = false))(_.remove(id))
+    }
     replicated.isFromALayout = ReadsALayout.anyOf(Lineage.of(batches))
     val start = Deadline.now
-    replicated.stored = storeAll(id, twice, batches, batches.partitions.indices)(rowsIn)
+    replicated.stored = storeAll(replicated, batches, batches.partitions.indices)(rowsIn)
       .map(done => done.copy(ofSource = source.map(_.partitions(done.index))))
     replicated.took = Deadline.now - start
     if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
   }
 
-  private def storeAll[T: ClassTag](rdd: Int, twice: Boolean, batches: RDD[T], partitions: Seq[Int])(
+  private def removeWhenUnused(rows: AnyRef, id: Int, blocks: UnlistedBlocks): Unit =
+    cleaner.register(rows, () => blocks.remove(id)): Unit
+
+  private def storeAll[T: ClassTag](rows: ReplicatedRdd[_], batches: RDD[T], partitions: Seq[Int])(
       rowsIn: T => Int): Array[Stored] = {
-    val context = batches.context
-    context.runJob(batches, store(rdd, twice, new SparkSchedulerState(context).executors, rowsIn) _, partitions)
+    val (id, twice, isUnlisted) = (rows.id, rows.twice, rows.unlisted.isDefined)
+    val executors = new SparkSchedulerState(rows.context).executors
+    rows.context.runJob(batches, store(id, twice, isUnlisted, executors, rowsIn) _, partitions)
   }
 
-  private def store[T: ClassTag](rdd: Int, twice: Boolean, executors: Set[String], rowsIn: T => Int)(
+  private def store[T: ClassTag](rdd: Int, twice: Boolean, isUnlisted: Boolean, executors: Set[String], rowsIn: T => Int)(
       task: TaskContext,
       batches: Iterator[T]) = {
     val blocks = SparkEnv.get.blockManager
-    val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
+    val block = UnlistedBlocks.name(rdd, task.taskAttemptId(), isUnlisted)
     var rows, digest = 0L
     val counted = batches.tapEach(rows += rowsIn(_)).tapEach {
       case chunk: ColumnarRows => digest += chunk.digest
       case _ =>
     }
-    if (!blocks.putIterator(block, counted, StorageLevel.MEMORY_AND_DISK)) {
+    if (!StoredBlock.put(block, counted)) {
       throw new SparkException(s"$block could not be stored")
     }
     val bytes = blocks.getStatus(block).fold(0L) { status =>
       if (status.diskSize > 0) DamagedBlocksPlugin.uncompressedBytes(blocks, block) else status.memSize
     }
-    val isCopied = twice && copyToPeer(blocks, block, executors)
+    val peer = if (twice) copyToPeer(blocks, block, executors) else None
     val here = blocks.blockManagerId
     task.taskMetrics().mergeShuffleReadMetrics()
     Stored(
       task.partitionId(),
-      block,
+      StoredBlock(block, here.executorId :: peer.toList, bytes),
       ExecutorCacheTaskLocation(here.host, here.executorId).toString,
       rows,
-      bytes,
-      isCopied,
       digest,
       task.taskMetrics().shuffleReadMetrics.recordsRead
     )
   }
 
   /**
-   * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
-   * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
-   * just coming or going, so a copy that fails is tried again for a while. Returns false if there is no
-   * other executor, and fails the task if there is one that takes no copy.
+   * Gives the executor that took the copy. A peer may be just coming or going, so a copy that fails is tried again for
+   * a while. Returns None if there is no other executor, and fails the task if there is one that takes no copy.
    *
    * @param executors those that the driver had. After a failed fetch, Spark leaves a living one out of the peers until
    *   its next heartbeat
    */
-  private[hypercube] def copyToPeer(blocks: BlockManager, block: RDDBlockId, executors: Set[String]): Boolean = {
-    val giveUp = LongestRetrying.fromNow
-    lazy val driver =
-      RpcUtils.makeDriverRef(CoarseGrainedSchedulerBackend.ENDPOINT_NAME, blocks.conf, SparkEnv.get.rpcEnv)
-    // Spark may also go on listing a peer whose executor has gone.
-    def hasPeers = (executors - blocks.executorId ++ blocks.master.getPeers(blocks.blockManagerId).map(_.executorId))
-      .exists(other => driver.askSync[Boolean](IsExecutorAlive(other)))
-    @tailrec def attempt(): Boolean =
-      if (blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))) true
-      else if (!hasPeers) false
+  private[hypercube] def copyToPeer(blocks: BlockManager, block: RDDBlockId, executors: Set[String]): Option[String] = {
+    val (peers, giveUp) = (BlockPeers.of(blocks), LongestRetrying.fromNow)
+    @tailrec def attempt(among: Set[String]): Option[String] = {
+      val holder = peers.copy(block, among)
+      if (holder.isDefined || !peers.anyIsAlive(executors)) holder
       else if (giveUp.isOverdue()) {
         val reason = s"For $LongestRetrying, no other executor took a copy of rows that this query cannot compute " +
           "again. Check the workers' disks and network, and run it again."
@@ -241,8 +250,9 @@ object ReplicatedRdd extends Logging {
       } else {
         SparkSchedulerState.stopIfKilled(TaskContext.get())
         Thread.sleep(RetryMillis)
-        attempt()
+        attempt(Set.empty)
       }
-    attempt()
+    }
+    attempt(executors)
   }
 }

@@ -34,7 +34,10 @@ final class ShuffleFiles(env: SparkEnv) {
   def remove(shuffle: Int, segment: Long): Unit = resolver.removeDataByMap(shuffle, segment)
 
   /** For a shuffle that Spark's own tasks wrote. */
-  def removeAll(shuffle: Int): Unit = env.shuffleManager.unregisterShuffle(shuffle)
+  def removeAll(shuffle: Int): Unit = {
+    env.mapOutputTracker.unregisterShuffle(shuffle)
+    env.shuffleManager.unregisterShuffle(shuffle)
+  }
 
   /** None if it is larger than allowed. */
   def readLocal(shuffle: Int, segment: Long, fromTile: Int, toTile: Int, mostBytes: Long): Option[Array[Byte]] =
@@ -68,6 +71,10 @@ final class ShuffleFiles(env: SparkEnv) {
 }
 
 object ShuffleFiles {
+
+  /** Whether Spark was set up by us, so that executors serve their own shuffles and have our jar from their start. */
+  def areOurs(env: SparkEnv): Boolean =
+    env.shuffleManager.isInstanceOf[CheckedShuffles] && !env.blockManager.externalShuffleServiceEnabled
 
   /** The shuffle that a stage writes, if it is a map stage. */
   def writtenBy(stage: StageInfo): Option[Int] = stage.shuffleDepId

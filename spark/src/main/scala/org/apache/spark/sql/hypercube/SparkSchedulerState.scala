@@ -8,12 +8,13 @@ import scala.collection.mutable.ArrayBuffer
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.executor.CommitDeniedException
-import org.apache.spark.internal.config.CPUS_PER_TASK
+import org.apache.spark.internal.config.{CPUS_PER_TASK, STORAGE_DECOMMISSION_ENABLED}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
 import org.apache.spark.scheduler.hypercube.TaskPlacement
 import org.apache.spark.shuffle.FetchFailedException
+import org.apache.spark.shuffle.sort.io.LocalDiskShuffleDriverComponents
 import org.apache.spark.util.Utils
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
@@ -123,11 +124,24 @@ final class SparkSchedulerState(context: SparkContext) {
 
   def newShuffleId(): Int = context.newShuffleId()
 
-  /** Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again. */
-  def removeShuffle(id: Int): Unit = if (!context.isStopped) {
-    context.shuffleDriverComponents.removeShuffle(id, true)
+  /**
+   * Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again.
+   *
+   * @param areExecutorsTold whether each has deleted its own. Only a shuffle service or a plugin can then have any
+   */
+  def removeShuffle(id: Int, areExecutorsTold: Boolean): Unit = if (!context.isStopped) {
+    val hasOtherStores = context.env.blockManager.externalShuffleServiceEnabled ||
+      !context.shuffleDriverComponents.isInstanceOf[LocalDiskShuffleDriverComponents]
+    if (hasOtherStores || !areExecutorsTold) context.shuffleDriverComponents.removeShuffle(id, true)
     context.env.mapOutputTracker.unregisterShuffle(id)
   }
+
+  /** It takes a message to each executor, and does not wait. */
+  def removeRdd(id: Int): Unit = context.unpersistRDD(id, blocking = false)
+
+  /** Whether Spark goes by its list of blocks to choose executors that it can release, or to move blocks off one. */
+  def needsListedBlocks: Boolean =
+    Utils.isDynamicAllocationEnabled(context.conf) || context.conf.get(STORAGE_DECOMMISSION_ENABLED)
 
   /** A copy of this thread's. */
   def localProperties: Properties = Utils.cloneProperties(context.getLocalProperties)
