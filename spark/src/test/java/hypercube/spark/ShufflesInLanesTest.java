@@ -12,13 +12,20 @@ import hypercube.spark.runtime.wide.LaneFetches;
 import hypercube.spark.runtime.wide.Lanes;
 import hypercube.spark.runtime.wide.WideJobs;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.RDDBlockId;
+import org.apache.spark.storage.hypercube.UnlistedBlocks;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +33,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import scala.Function1;
 import scala.Option;
 import scala.collection.immutable.Seq;
 
@@ -42,6 +52,25 @@ class ShufflesInLanesTest {
               FROM (SELECT src, sum(id) AS own FROM hops WHERE day < 6 GROUP BY src) GROUP BY 1)""";
 
     private static final String PLAIN = TOTALS.formatted("own", "total");
+
+    /** An average may depend on the order of its rows, so the shuffle above it has checksums. Here it is exact. */
+    private static final String CHECKSUMMED = """
+            SELECT CAST(mean AS BIGINT) %% 100, %2$s FROM (
+              SELECT src, avg(%1$s) AS mean FROM hops WHERE day < 6 GROUP BY src) GROUP BY 1""";
+
+    /** Each hop is grouped by a computed key, and so reads a shuffle. */
+    private static final String COMPUTED_RING = """
+            SELECT count(*), sum(a.n + b.n + c.n)
+            FROM (SELECT src + 0 AS src, dst + 0 AS dst, sum(id) AS n FROM hops WHERE day < 6 GROUP BY 1, 2) a
+            JOIN (SELECT src * 1 AS src, dst * 1 AS dst, max(id) AS n FROM hops WHERE day < 5 GROUP BY 1, 2) b
+              ON b.src = a.dst
+            JOIN (SELECT src - 0 AS src, dst - 0 AS dst, min(id) AS n FROM hops WHERE day > 0 GROUP BY 1, 2) c
+              ON c.src = b.dst AND c.dst = a.src""";
+
+    /** The numbering is a stage. */
+    private static final String STAGED = """
+            WITH n AS (SELECT src, dst, row_number() OVER (PARTITION BY src ORDER BY day) AS place FROM hops)
+            SELECT count(*), sum(a.place + b.place) FROM n a JOIN n b ON b.src = a.dst""";
 
     private static SparkSession cluster;
 
@@ -103,6 +132,43 @@ class ShufflesInLanesTest {
         var outcome = inLanes(PLAIN.replace("src % 1000", "CAST(rand() * 9 AS INT)"));
         assertEquals(9, outcome.answer().rows().size());
         assertEquals(lanes, finishedLanes());
+    }
+
+    @Test
+    void aShuffleWithChecksumsIsWrittenInLanesAndReadBySpark() {
+        String sql = CHECKSUMMED.formatted("id", "sum(src)");
+        var answer = Outcome.pairwise(spark, sql);
+        long tasks = sparkTasks();
+        long lanes = finishedLanes();
+        inLanes(sql).assertAnswer(answer);
+        assertTrue(finishedLanes() > lanes);
+        assertEquals(6, sparkTasks() - tasks);
+    }
+
+    @Test
+    void theWriterOfAShuffleWithChecksumsIsLost() throws Exception {
+        expected = Outcome.pairwise(spark, CHECKSUMMED.formatted("id", "sum(src)"));
+        survivesACrashIn(CHECKSUMMED.formatted("tripwire(id)", "sum(src)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COMPUTED_RING, STAGED})
+    void storedRowsAreOnNoListOfTheDriversAndOutliveAnExecutorButNotTheirQuery(String sql) throws Exception {
+        var answer = Outcome.pairwise(spark, sql);
+        var master = SparkEnv.get().blockManager().master();
+        int firstRdd = spark.sparkContext().newRddId();
+        Predicate<Boolean> anyIsFound = asksExecutors -> master.getMatchingBlockIds(new UnlistedAfter(firstRdd), asksExecutors).nonEmpty();
+        try (var query = Hypercube.scope(spark)) {
+            var rows = spark.sql(sql);
+            assertEquals(answer, WideJobs.allowing(spark.sparkContext(), () -> Answer.of(rows)));
+            assertTrue(anyIsFound.test(true));
+            assertFalse(anyIsFound.test(false));
+
+            assertTrue(executors.kill(Collections.min(executors.ids())));
+            assertEquals(answer, Answer.of(rows));
+        }
+        executors.awaitGreeted(EXECUTORS);
+        Eventually.holds("its blocks are gone", () -> !anyIsFound.test(true));
     }
 
     @Test
@@ -193,6 +259,13 @@ class ShufflesInLanesTest {
         }
         Eventually.holds("the lanes have ended", () -> !runtime().awaitsExecutors());
         assertEquals(tasks, sparkTasks(), "Killed writers were left to Spark");
+    }
+
+    private record UnlistedAfter(int rdd) implements Function1<BlockId, Object>, Serializable {
+        @Override
+        public Object apply(BlockId block) {
+            return block instanceof RDDBlockId id && id.rddId() > rdd && UnlistedBlocks.includes(id);
+        }
     }
 
     private Outcome survivesACrashIn(String sql) throws Exception {

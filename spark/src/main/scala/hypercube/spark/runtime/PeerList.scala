@@ -14,18 +14,20 @@ import org.apache.spark.sql.hypercube.PeerAddress
 private[runtime] final class PeerList(runtime: ExecutorRuntime) {
   @volatile private var members: Vector[PeerAddress] = Vector.empty
   private var renewal: CompletableFuture[Void] = CompletableFuture.completedFuture(null)
-  private var begun: Deadline = Deadline.now - PeerList.Lifetime
+  private var begun: Deadline = Deadline.now - PeerList.LongestUse
+  private var awaitedUntil: Deadline = Deadline.now
 
-  /** It waits a moment for a list that is being renewed, and then makes do with the old one. */
+  /** Renews the list in the background. It waits a moment for that only if the list has long been unused. */
   def recent(): Vector[PeerAddress] = {
     val (latest, giveUp) = synchronized {
       if (renewal.isDone && (begun + PeerList.Lifetime).isOverdue()) {
+        if ((begun + PeerList.LongestUse).isOverdue()) awaitedUntil = PeerList.Patience.fromNow
         begun = Deadline.now
         renewal = CompletableFuture.runAsync(() => renew(), runtime.waitingThreads)
       }
-      (renewal, begun + PeerList.Patience)
+      (renewal, awaitedUntil)
     }
-    Try(latest.get(giveUp.timeLeft.toMillis.max(0), TimeUnit.MILLISECONDS))
+    if (giveUp.hasTimeLeft()) Try(latest.get(giveUp.timeLeft.toMillis, TimeUnit.MILLISECONDS))
     members
   }
 
@@ -37,5 +39,6 @@ private[runtime] final class PeerList(runtime: ExecutorRuntime) {
 private object PeerList {
   private val NoRound: Int = -1
   private val Lifetime: FiniteDuration = 2.seconds
-  private val Patience: FiniteDuration = 2.seconds
+  private val LongestUse: FiniteDuration = 6.seconds
+  private val Patience: FiniteDuration = 6.seconds
 }

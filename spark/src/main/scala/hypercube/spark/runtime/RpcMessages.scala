@@ -129,9 +129,11 @@ object DriverRequest {
 /**
  * Where the map outputs are.
  *
- * @param outputs all of them, or None if the caller already has this version
+ * @param written all of them, serialised, or None if the caller already has this version
  */
-final case class MapOutputLocations(version: Int, outputs: Option[Array[MapOutput]], remap: Option[RemapCommand])
+final case class MapOutputLocations(version: Int, written: Option[Array[Byte]], remap: Option[RemapCommand]) {
+  def outputs: Option[Array[MapOutput]] = written.map(MessageSerializer.read[Array[MapOutput]])
+}
 
 /** A command to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
 final case class RemapCommand(split: Int, partition: Array[Byte], scanTask: Array[Byte])

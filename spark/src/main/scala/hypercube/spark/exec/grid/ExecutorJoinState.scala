@@ -29,7 +29,8 @@ final class ExecutorJoinState private[spark] (val id: Int, runtime: ExecutorRunt
   private val memos = new ConcurrentHashMap[Int, java.util.Map[AnyRef, SoftReference[FilteredChunk]]]().asScala
   private val segments = new ConcurrentHashMap[Long, Unit]().asScala
   private val heldGroups = mutable.Map.empty[Int, HeldGroup]
-  @volatile private var located = MapOutputLocations(-1, Some(Array.empty), None)
+  @volatile private var version: Int = -1
+  @volatile private var located: Array[MapOutput] = Array.empty
   @volatile private var routes: Option[Map[String, TileRoute]] = None
   @volatile private var dropped = false
 
@@ -65,12 +66,17 @@ final class ExecutorJoinState private[spark] (val id: Int, runtime: ExecutorRunt
     segment
   }
 
-  private[spark] def outputs: Array[MapOutput] = located.outputs.get
+  private[spark] def outputs: Array[MapOutput] = located
 
   /** Brings the outputs up to date, and perhaps takes on one of the wanted splits. */
   private[spark] def locate(task: Long, lost: Map[String, String], wanted: BitSet): Option[RemapCommand] = {
-    val answer = runtime.ask[MapOutputLocations](id, DriverRequest.Locate(task, located.version, lost, wanted))
-    memos.synchronized(if (answer.version > located.version) located = answer.copy(remap = None))
+    val answer = runtime.ask[MapOutputLocations](id, DriverRequest.Locate(task, version, lost, wanted))
+    memos.synchronized {
+      if (answer.version > version) {
+        located = answer.outputs.get
+        version = answer.version
+      }
+    }
     answer.remap
   }
 

@@ -45,6 +45,9 @@ private[grid] final class TaskRequestHandler(
     extends RequestHandler {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
+
+  /** The outputs of one version. Hundreds of executors may each ask for thousands, so they are serialised once. */
+  private var written: (Int, Array[Byte]) = (-1, Array.emptyByteArray)
   private val lost = new BitSet
 
   /** The splits that are being mapped again, with the task that does it. */
@@ -168,7 +171,12 @@ private[grid] final class TaskRequestHandler(
     }
     request.wanted.and(lost)
     val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map(assign(_, request.task))
-    MapOutputLocations(version, Option.when(version != request.version)(outputs), remap)
+    MapOutputLocations(version, Option.when(version != request.version)(writtenOutputs), remap)
+  }
+
+  private def writtenOutputs: Array[Byte] = {
+    if (written._1 != version) written = (version, MessageSerializer.write(outputs))
+    written._2
   }
 
   /**

@@ -7,7 +7,7 @@ import scala.util.Using
 
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.hypercube.LaneTask
+import org.apache.spark.util.AccumulatorV2
 
 /**
  * What every executor is sent of a wide job.
@@ -19,18 +19,18 @@ import org.apache.spark.sql.hypercube.LaneTask
  */
 final case class WideJobSpec(id: Int, work: Array[Byte], partitions: Int, properties: Properties, meanResultBytes: Long)
 
-/**
- * @param result its number in the job
- * @param partition a [[Partition]], which is read by its lane like the work
- */
-final case class LaneAssignment(result: Int, taskId: Long, index: Int, partition: Array[Byte])
+/** @param result its number in the job */
+final case class LaneAssignment(result: Int, taskId: Long, partition: Partition) {
+  def index: Int = partition.index
+}
 
 /**
  * An executor's one answer to a wide job. It has those results, by their numbers, that its lanes have finished.
  *
+ * @param accumulators what the lanes of those results have added up together
  * @param fetchedRows what each lane has read from Spark's shuffles, if anything, also if it gave no result
  */
-final case class LaneResults(byNumber: Map[Int, LaneTask.Outcome], fetchedRows: Map[Int, Long])
+final case class LaneResults(byNumber: Map[Int, Array[Byte]], accumulators: Seq[AccumulatorV2[_, _]], fetchedRows: Map[Int, Long])
 
 /** An executor's lanes of a job that it has yet to answer. */
 final case class LaneCount(running: Int, finished: Int) {

@@ -10,7 +10,6 @@ import scala.util.Try
 
 import hypercube.core.schedule.LaneScheduler
 import hypercube.spark.runtime.{DriverRequest, MessageSerializer}
-import org.apache.spark.Partition
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.hypercube.QueryPool
 import org.apache.spark.sql.hypercube.{HeldTasks, LaneTask}
@@ -108,7 +107,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
 
   private def runLane(job: Job, lane: LaneAssignment, task: LaneTask): Unit = try {
     val value = task.run(LaneTask.plugins.asScala) { context =>
-      MessageSerializer.read[LaneWork](job.spec.work).run(MessageSerializer.read[Partition](lane.partition), context)
+      MessageSerializer.read[LaneWork](job.spec.work).run(lane.partition, context)
     }
     keep(job, lane.result, task.outcome(value))
   } catch {
@@ -135,7 +134,9 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
 
   private def replyIfDone(job: Job): Unit =
     if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job))) {
-      try job.reply.success(MessageSerializer.write(LaneResults(job.results.toMap, job.fetchedRows.toMap))): Unit
+      def values = job.results.view.mapValues(_.value).toMap
+      def answer = LaneResults(values, LaneTask.addedUp(job.results.values), job.fetchedRows.toMap)
+      try job.reply.success(MessageSerializer.write(answer)): Unit
       catch { case failure: Throwable => job.reply.tryFailure(new IllegalStateException(failure)): Unit }
     }
 }

@@ -81,10 +81,11 @@ private final class WideJob(
     try {
       val results = MessageSerializer.read[LaneResults](reply)
       for ((result, rows) <- results.fetchedRows) noteFetch(result, Some(rows))
-      for ((result, outcome) <- results.byNumber if open.remove(result)) {
+      divided.accumulate(results.accumulators)
+      for ((result, value) <- results.byNumber if open.remove(result)) {
         finished.incrementAndGet()
         progress.accept()
-        divided.accept(result, outcome)
+        divided.accept(result, value)
       }
     } catch {
       case failure: Throwable => divided.fail(new SparkException("A job's results could not be read", failure))

@@ -8,7 +8,7 @@ import hypercube.spark.runtime.DriverRuntime
 import org.apache.spark.{SparkContext, SparkException}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.{DividedJob, MapOutputs, SparkJob}
-import org.apache.spark.sql.hypercube.{ReadsALayout, SchedulerProbes}
+import org.apache.spark.sql.hypercube.{ReadsALayout, SchedulerProbes, StoredMapInputRdd}
 
 /**
  * Launches the jobs over a layout without Spark's scheduler, whose one thread cannot start tasks for thousands of cores.
@@ -56,7 +56,8 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
       rdd: RDD[_],
       partitions: IndexedSeq[Int],
       isAMapStage: Boolean): Seq[(String, Int)] = {
-    val mayChange = job.shuffles.exists(MapOutputs.mayChange)
+    // Nothing reads a shuffle before it has all its outputs, and its checksums tell if one is replaced after that.
+    val mayChange = job.shuffles.filterNot(job.writesWithChecksums).exists(MapOutputs.mayChange)
     val mayFetch = !mayChange && (isAMapStage || !job.properties.containsKey(WideJobs.UnboundedProperty))
     val finishedShuffles = job.shuffles.filter(mayFetch && MapOutputs.areComplete(_)).map(_.shuffleId)
     val placement = new LanePlacement(runtime.executorMemory.keySet, finishedShuffles.toSet)
@@ -71,13 +72,11 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
     val partitions: IndexedSeq[Int] = divided.partitions
     val placed = place(job, rdd, partitions, job.isAMapStage)
     Option.when(placed.nonEmpty) {
+      job.rdds.collect { case input: StoredMapInputRdd => input }.foreach(_.beginOutsideAStage())
       val work = LaneWork.write(LaneWork(rdd, divided.function))
-      val shipped = placed.map { case (_, result) =>
-        result -> LaneWork.write(rdd.partitions(partitions(result)))
-      }.toMap
       val firstId = takeTaskIds(divided, partitions.size)
       val byExecutor = placed.groupMap(_._1) { case (_, result) =>
-        LaneAssignment(result, firstId + result, partitions(result), shipped(result))
+        LaneAssignment(result, firstId + result, rdd.partitions(partitions(result)))
       }
       val allowedBytes = if (job.isAMapStage) Long.MaxValue else job.properties.getProperty(WideJobs.Property).toLong
       val resultBytes = runtime.mostResultBytes.min(allowedBytes)

@@ -81,12 +81,15 @@ final class DividedJob private (
   /** Takes so many ids from those of Spark's tasks, and gives the first. */
   def takeTaskIds(count: Int): Long = context.taskScheduler.asInstanceOf[TaskSchedulerImpl].nextTaskId.getAndAdd(count)
 
-  def accept(result: Int, outcome: LaneTask.Outcome): Unit = if (!waiter.jobFinished) {
-    for (update <- outcome.accumulators; total <- AccumulatorContext.get(update.id)) total.synchronized {
+  /** For what lanes have added to accumulators. It must come before their results, which may end the job. */
+  def accumulate(updates: Seq[AccumulatorV2[_, _]]): Unit = if (!waiter.jobFinished) {
+    for (update <- updates; total <- AccumulatorContext.get(update.id)) total.synchronized {
       total.asInstanceOf[AccumulatorV2[Any, Any]].merge(update.asInstanceOf[AccumulatorV2[Any, Any]])
     }
-    succeed(result, context.env.serializer.newInstance().deserialize[Any](ByteBuffer.wrap(outcome.value)))
   }
+
+  def accept(result: Int, value: Array[Byte]): Unit =
+    if (!waiter.jobFinished) succeed(result, context.env.serializer.newInstance().deserialize[Any](ByteBuffer.wrap(value)))
 
   private def succeed(result: Int, value: Any): Unit = if (!waiter.jobFinished) {
     try deliver(result, value)

@@ -113,6 +113,13 @@ object LaneTask {
 
   final case class Outcome(value: Array[Byte], accumulators: Seq[AccumulatorV2[_, _]])
 
+  /** One accumulator for each that the lanes have used. It changes those of the outcomes. */
+  def addedUp(outcomes: Iterable[Outcome]): Seq[AccumulatorV2[_, _]] = outcomes
+    .flatMap(_.accumulators.map(_.asInstanceOf[AccumulatorV2[Any, Any]]))
+    .groupMapReduce(_.id)(identity) { (total, more) => total.merge(more); total }
+    .values
+    .toVector
+
   /** For a scan that no job asks for. A lost layout must be built again while tasks that wait for it may hold every slot. */
   def outsideAJob[T](partition: Int)(work: TaskContext => T): T =
     new LaneTask(ownIds.decrementAndGet(), partition, partition + 1, new Properties).run(Nil)(work)

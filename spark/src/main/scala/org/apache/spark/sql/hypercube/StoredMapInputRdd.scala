@@ -62,6 +62,9 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     out.defaultWriteObject()
   }
 
+  /** For the first writing of its shuffle by a job with results, which must read no shuffle that has checksums. */
+  def beginOutsideAStage(): Unit = if (inputChecksums.isEmpty) inputChecksums = Some(Nil)
+
   private def cachesAbove: Seq[RDD[_]] = context.getPersistentRDDs.values.toSeq.filter { cache =>
     Lineage.of(cache).contains(this) && StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions
   }
