@@ -58,13 +58,20 @@ class RelayedFetchesTest {
     @BeforeAll
     static void startExecutors() throws IOException {
         var settings = Map.<String, Object>of(
-                "spark.hypercube.directPeers", 0,
-                "spark.shuffle.manager", CheckedShuffles.class.getName(),
-                "spark.shuffle.readHostLocalDisk", false,
-                "spark.shuffle.io.maxRetries", 0,
-                "spark.locality.wait.process", "20s",
-                "spark.shuffle.reduceLocality.enabled", false,
-                "spark.broadcast.blockSize", "64k");
+                "spark.hypercube.directPeers",
+                0,
+                "spark.shuffle.manager",
+                CheckedShuffles.class.getName(),
+                "spark.shuffle.readHostLocalDisk",
+                false,
+                "spark.shuffle.io.maxRetries",
+                0,
+                "spark.locality.wait.process",
+                "20s",
+                "spark.shuffle.reduceLocality.enabled",
+                false,
+                "spark.broadcast.blockSize",
+                "64k");
         cluster = LocalSpark.cluster(EXECUTORS, 2, 600, settings);
     }
 
@@ -78,7 +85,8 @@ class RelayedFetchesTest {
         executors.awaitGreeted(EXECUTORS);
         Eventually.holds(
                 "each knows the others",
-                () -> Set.copyOf(onEach(() -> ExecutorRuntime.here().peers().members().size()))
+                () -> Set.copyOf(onEach(
+                                () -> ExecutorRuntime.here().peers().members().size()))
                         .equals(Set.of(EXECUTORS)));
     }
 
@@ -114,7 +122,8 @@ class RelayedFetchesTest {
         assertEquals(EXECUTORS + 1, master.getBlockStatus(piece, true).size());
 
         SparkEnv.get().broadcastManager().unbroadcast(id, true, true);
-        Eventually.holds("nobody has it", () -> master.getBlockStatus(piece, true).isEmpty());
+        Eventually.holds(
+                "nobody has it", () -> master.getBlockStatus(piece, true).isEmpty());
     }
 
     @Test
@@ -181,10 +190,13 @@ class RelayedFetchesTest {
         List<Tuple2<Integer, scala.collection.immutable.Seq<String>>> placed = new ArrayList<>();
         for (String id : new TreeSet<>(ids)) {
             var place = List.of(new ExecutorCacheTaskLocation("any", id).toString());
-            placed.add(new Tuple2<>(placed.size(), CollectionConverters.asScala(place).toSeq()));
+            placed.add(new Tuple2<>(
+                    placed.size(), CollectionConverters.asScala(place).toSeq()));
         }
         ClassTag<Integer> kind = ClassTag.apply(Integer.class);
-        return context.sc().makeRDD(CollectionConverters.asScala(placed).toSeq(), kind).toJavaRDD();
+        return context.sc()
+                .makeRDD(CollectionConverters.asScala(placed).toSeq(), kind)
+                .toJavaRDD();
     }
 
     private static byte[] randomBytes(int seed, int length) {

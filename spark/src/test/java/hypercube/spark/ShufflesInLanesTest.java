@@ -157,7 +157,9 @@ class ShufflesInLanesTest {
         var answer = Outcome.pairwise(spark, sql);
         var master = SparkEnv.get().blockManager().master();
         int firstRdd = spark.sparkContext().newRddId();
-        Predicate<Boolean> anyIsFound = asksExecutors -> master.getMatchingBlockIds(new UnlistedAfter(firstRdd), asksExecutors).nonEmpty();
+        Predicate<Boolean> anyIsFound =
+                asksExecutors -> master.getMatchingBlockIds(new UnlistedAfter(firstRdd), asksExecutors)
+                        .nonEmpty();
         try (var query = Hypercube.scope(spark)) {
             var rows = spark.sql(sql);
             assertEquals(answer, WideJobs.allowing(spark.sparkContext(), () -> Answer.of(rows)));

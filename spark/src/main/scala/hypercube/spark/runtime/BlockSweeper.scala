@@ -28,7 +28,8 @@ private[spark] final class BlockSweeper(runtime: DriverRuntime) extends Unlisted
   def removeBroadcast(id: Long): Unit = add(command => command.copy(broadcasts = command.broadcasts :+ id))
 
   private def add(change: ExecutorCommand.RemoveBlocks => ExecutorCommand.RemoveBlocks): Unit = synchronized {
-    if (due.isEmpty) CompletableFuture.delayedExecutor(BlockSweeper.GatherMillis, TimeUnit.MILLISECONDS).execute(() => sweep())
+    if (due.isEmpty)
+      CompletableFuture.delayedExecutor(BlockSweeper.GatherMillis, TimeUnit.MILLISECONDS).execute(() => sweep())
     due = Some(change(due.getOrElse(ExecutorCommand.RemoveBlocks(Vector.empty, Vector.empty))))
   }
 

@@ -34,7 +34,9 @@ private[spark] final class TreeBroadcasts(runtime: DriverRuntime) extends Broadc
     else {
       val broadcast = blocks.create(value)
       val id = broadcast.id
-      TreeBroadcasts.cleaner.register(broadcast, () => if (!runtime.context.isStopped) Try(remove(id, fromDriver = true)): Unit)
+      TreeBroadcasts.cleaner.register(
+        broadcast,
+        () => if (!runtime.context.isStopped) Try(remove(id, fromDriver = true)): Unit)
       runtime.askAll(ExecutorCommand.PutBroadcast(id, value), TreeBroadcasts.Patience)
       broadcast
     }

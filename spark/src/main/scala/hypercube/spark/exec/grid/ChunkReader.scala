@@ -53,7 +53,8 @@ private[spark] final class ChunkReader(
     val sourceScan = scanTask.sourceScans(scanTask.sourceOf(split))
     sourceScan.caching match {
       case InputCaching.ForJoin(cacheId, _, _) => cache.has(cacheId, split)
-      case InputCaching.InBlocks(rdd, numbers) => cache.hasStored(RDDBlockId(rdd, numbers(split - sourceScan.firstSplit)))
+      case InputCaching.InBlocks(rdd, numbers) =>
+        cache.hasStored(RDDBlockId(rdd, numbers(split - sourceScan.firstSplit)))
       case InputCaching.BySpark => false
     }
   }

@@ -240,7 +240,9 @@ private[grid] final class InputPassRunner(
     } else if (!outlivesRound && unlisted.isDefined) {
       val kept = new KeptInputRdd(checked, unlisted.get)
       lease.onRelease(kept.release())
-      new OpenedSource(kept, InputCaching.InBlocks(kept.id, kept.partitions.map(own => kept.blockOf(own.index).splitIndex)))
+      new OpenedSource(
+        kept,
+        InputCaching.InBlocks(kept.id, kept.partitions.map(own => kept.blockOf(own.index).splitIndex)))
     } else {
       val kept = checked.persist(StorageLevel.MEMORY_AND_DISK)
       if (outlivesRound) scope.onDiscard(() => kept.unpersist())

@@ -30,7 +30,10 @@ final case class LaneAssignment(result: Int, taskId: Long, partition: Partition)
  * @param accumulators what the lanes of those results have added up together
  * @param fetchedRows what each lane has read from Spark's shuffles, if anything, also if it gave no result
  */
-final case class LaneResults(byNumber: Map[Int, Array[Byte]], accumulators: Seq[AccumulatorV2[_, _]], fetchedRows: Map[Int, Long])
+final case class LaneResults(
+    byNumber: Map[Int, Array[Byte]],
+    accumulators: Seq[AccumulatorV2[_, _]],
+    fetchedRows: Map[Int, Long])
 
 /** An executor's lanes of a job that it has yet to answer. */
 final case class LaneCount(running: Int, finished: Int) {

@@ -26,7 +26,8 @@ abstract class BroadcastRoutes {
       override def newBroadcast[T: ClassTag](value: T, isLocal: Boolean, id: Long, onlyBytes: Boolean): Broadcast[T] = {
         val torrent = sparks.newBroadcast(value, isLocal, id, onlyBytes)
         courier.fold(torrent) { own =>
-          val pieces = Iterator.from(0).takeWhile(at => env.blockManager.getStatus(BroadcastRoutes.piece(id, at)).nonEmpty)
+          val pieces =
+            Iterator.from(0).takeWhile(at => env.blockManager.getStatus(BroadcastRoutes.piece(id, at)).nonEmpty)
           new BroadcastRoutes.Delivered(torrent, pieces.size, own)
         }
       }

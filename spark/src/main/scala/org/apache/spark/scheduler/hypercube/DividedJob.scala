@@ -89,7 +89,8 @@ final class DividedJob private (
   }
 
   def accept(result: Int, value: Array[Byte]): Unit =
-    if (!waiter.jobFinished) succeed(result, context.env.serializer.newInstance().deserialize[Any](ByteBuffer.wrap(value)))
+    if (!waiter.jobFinished)
+      succeed(result, context.env.serializer.newInstance().deserialize[Any](ByteBuffer.wrap(value)))
 
   private def succeed(result: Int, value: Any): Unit = if (!waiter.jobFinished) {
     try deliver(result, value)

@@ -55,7 +55,11 @@ final class ExecutorStorage(env: SparkEnv) {
   def has(block: RDDBlockId): Boolean = env.blockManager.getStatus(block).exists(_.isCached)
 
   def blocksOf(rdd: Int): Seq[RDDBlockId] =
-    env.blockManager.getMatchingBlockIds(_.isRDD).flatMap(_.asRDDId).filter(own => own.rddId == rdd && has(own)).toVector
+    env.blockManager
+      .getMatchingBlockIds(_.isRDD)
+      .flatMap(_.asRDDId)
+      .filter(own => own.rddId == rdd && has(own))
+      .toVector
 
   def removeRdd(rdd: Int): Unit = env.blockManager.removeRdd(rdd)
 

@@ -202,9 +202,12 @@ object ReplicatedRdd extends Logging {
     rows.context.runJob(batches, store(id, twice, isUnlisted, executors, rowsIn) _, partitions)
   }
 
-  private def store[T: ClassTag](rdd: Int, twice: Boolean, isUnlisted: Boolean, executors: Set[String], rowsIn: T => Int)(
-      task: TaskContext,
-      batches: Iterator[T]) = {
+  private def store[T: ClassTag](
+      rdd: Int,
+      twice: Boolean,
+      isUnlisted: Boolean,
+      executors: Set[String],
+      rowsIn: T => Int)(task: TaskContext, batches: Iterator[T]) = {
     val blocks = SparkEnv.get.blockManager
     val block = UnlistedBlocks.name(rdd, task.taskAttemptId(), isUnlisted)
     var rows, digest = 0L

@@ -17,7 +17,7 @@ import org.apache.spark.util.RpcUtils
 /**
  * Copies an executor's blocks to another executor, and reads those of others.
  *
- * All copies go to the next executor by name. Spark would draw a peer for each block, which connects every pair of
+ * All copies go to the same partner. Spark would draw a peer for each block, which connects every pair of
  * executors, and lets any two losses destroy some block.
  */
 final class BlockPeers private (private val blocks: BlockManager) extends Logging {
@@ -38,11 +38,10 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
   def copy(block: RDDBlockId, executors: Set[String]): Option[String] = {
     val others = executors - blocks.executorId
     val peers = if (others.isEmpty) listed().values.toSeq else find(others.toSeq)
-    val here = blocks.blockManagerId
     avoided.filterInPlace((_, until) => until.hasTimeLeft())
-    peers
-      .sortBy(peer =>
-        (avoided.contains(peer.executorId), peer.host == here.host, peer.executorId < here.executorId, peer.executorId))
+    BlockPeers
+      .inOrder(blocks.blockManagerId, peers)
+      .sortBy(peer => avoided.contains(peer.executorId))
       .take(BlockPeers.MostTriedPeers)
       .find(upload(block, _))
       .map(_.executorId)
@@ -106,6 +105,20 @@ object BlockPeers {
   private val MostTriedPeers: Int = 4
   private val Avoidance: FiniteDuration = 1.minute
   private var current: Option[BlockPeers] = None
+
+  /**
+   * The peers that are to take an executor's copies, the best first: those in other racks, and then those on other hosts.
+   * All stand in a ring by rack, and each begins a whole rack further on. So no two have the same partner, unless one rack
+   * has over half of them.
+   */
+  def inOrder(here: BlockManagerId, peers: Seq[BlockManagerId]): Seq[BlockManagerId] = {
+    def domain(peer: BlockManagerId): String = peer.topologyInfo.getOrElse(peer.host)
+    val ring = (here +: peers).toVector.sortBy(peer => (domain(peer), peer.host, peer.executorId))
+    val start = (ring.indexOf(here) + ring.groupBy(domain).values.map(_.size).max) % ring.size
+    (ring.drop(start) ++ ring.take(start))
+      .filter(_ != here)
+      .sortBy(peer => (domain(peer) == domain(here), peer.host == here.host))
+  }
 
   def of(blocks: BlockManager): BlockPeers = synchronized {
     if (!current.exists(_.blocks eq blocks)) current = Some(new BlockPeers(blocks))

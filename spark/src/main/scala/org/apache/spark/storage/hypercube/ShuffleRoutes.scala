@@ -46,7 +46,8 @@ abstract class ShuffleRoutes {
       }
       val ranges = names.toVector.map(name => name -> BlockId(name)).collect {
         case (name, range: ShuffleBlockBatchId) => name -> range
-        case (name, ShuffleBlockId(shuffle, map, reader)) => name -> ShuffleBlockBatchId(shuffle, map, reader, reader + 1)
+        case (name, ShuffleBlockId(shuffle, map, reader)) =>
+          name -> ShuffleBlockBatchId(shuffle, map, reader, reader + 1)
       }
       if (files == null && ranges.size == names.length) fetchAll(ranges) else fromSpark(names.toSeq)
     }
