@@ -92,6 +92,34 @@ def test_a_night_reads_as_each_querys_author(ada, admin):
         admin.sql(run, {"sql": "SELECT * FROM `ada.l`.watch", "analyst": "ben"})
 
 
+def test_a_function_has_its_owners_names_and_its_callers_rights(ada, ben, admin):
+    ada.sql("CREATE TABLE fees AS SELECT 5 AS fee")
+    ada.sql("CREATE FUNCTION charged(n INT) RETURN n + (SELECT fee FROM fees)")
+    call = "SELECT `ada.l`.charged(1) AS n"
+    refused(ben, call, "UNRESOLVED_ROUTINE")
+    refused(ben, "DESCRIBE FUNCTION `ada.l`.charged", "UNRESOLVED_ROUTINE")
+    ada.sql("CALL share('charged')")
+    refused(ben, call, "TABLE_OR_VIEW_NOT_FOUND")
+    with pytest.raises(Exception, match="TABLE_OR_VIEW_NOT_FOUND"):
+        admin.sql("CALL run(:sql, analyst => 'ben')", {"sql": call})
+    ada.sql("CALL share('fees')")
+    ben.sql("CREATE TEMPORARY VIEW fees AS SELECT 77 AS fee")
+    assert values(ben, call) == values(ada, "SELECT charged(:n)", n=1) == [6]
+    admin.sql("CALL run(:sql, analyst => 'ben')", {"sql": call})
+    for sql in (
+        "DROP FUNCTION `ada.l`.charged",
+        "CREATE FUNCTION hypercube.common() RETURN 1",
+        "CREATE FUNCTION piped() RETURNS TABLE RETURN SELECT TRANSFORM (src) USING 'id' FROM edges",
+        "CREATE FUNCTION piped(n STRING DEFAULT (SELECT TRANSFORM (1) USING 'id' AS x)) RETURN n",
+        "CREATE FUNCTION reflected() RETURN reflect('java.lang.Math', 'abs', -1)",
+        "CREATE FUNCTION coded AS 'some.Function'",
+    ):
+        refused(ben, sql, "FORBIDDEN")
+    ada.sql("DROP FUNCTION charged")
+    ada.sql("DROP TABLE fees")
+    refused(ben, call, "UNRESOLVED_ROUTINE")
+
+
 def test_an_analyst_cannot_take_an_operators_key(ada, admin):
     assert not ada.sql("CALL change('DELETE FROM watch WHERE id = 0', key => 'tuesday')").first().repeated
     assert admin.sql("CALL loaded('tuesday')").first().version is None

@@ -1,5 +1,6 @@
 package hypercube.store;
 
+import hypercube.store.table.TableTraits;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -169,9 +170,9 @@ record Loader(VersionPublisher publisher) {
             return Optional.empty();
         }
         SnapshotContents old = publisher.snapshots().read(tables.get(table));
-        if (old.traits().view() != null) {
+        if (old.traits().kind() != TableTraits.Kind.TABLE) {
             throw new CodedException(
-                    ErrorCode.SCHEMA_MISMATCH, table + " is a view, so nothing can be appended to it.");
+                    ErrorCode.SCHEMA_MISMATCH, "%s is a %s, so nothing can be appended to it.".formatted(table, old.traits().kind()));
         }
         return Optional.of(old);
     }

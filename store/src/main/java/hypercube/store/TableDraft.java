@@ -97,11 +97,11 @@ public final class TableDraft {
         }
     }
 
-    /** Makes the table or view anew. It stays shared if it was. */
-    public void create(StructType schema, Optional<String> view) {
+    /** Makes the table, view or function anew. It stays shared if it was. */
+    public void create(StructType schema, TableTraits traits) {
         boolean shared = found.map(old -> old.traits().shared()).orElse(false);
         replace(Optional.of(
-                new SnapshotContents(schema, List.of(), new TableTraits(view.orElse(null), shared, Set.of()))));
+                new SnapshotContents(schema, List.of(), traits.sharing(shared))));
     }
 
     public void drop() {
@@ -109,7 +109,7 @@ public final class TableDraft {
     }
 
     public void truncate() {
-        create(replacement.or(() -> found).orElseThrow().schema(), Optional.empty());
+        create(replacement.or(() -> found).orElseThrow().schema(), TableTraits.NONE);
     }
 
     public void share(boolean shared) {

@@ -35,12 +35,12 @@ public final class StatementGuard {
     private static final Set<String> CHANGES = Set.of("""
             CreateTable CreateTableAsSelect CreateView DeleteFromTable DropTable InsertIntoStatement MergeIntoTable
             OverwriteByExpression ReplaceTable ReplaceTableAsSelect TruncateTable UpdateTable
-            UnresolvedIdentifier UnresolvedTable
+            CreateUserDefinedFunction DropFunction UnresolvedIdentifier UnresolvedTable
             """.split("\\s+"));
 
     private StatementGuard() {}
 
-    /** For a statement that is known to change one of the store's tables or views, and nothing else. */
+    /** For a statement that is known to change one of the store's tables, views or functions, and nothing else. */
     public static void checkChange(User user, Object parsed) {
         ParsedPlanWalker.forEachOperator(parsed, plan -> {
             if (!CHANGES.contains(plan.getClass().getSimpleName())) {

@@ -1,5 +1,6 @@
 package hypercube.gateway.query;
 
+import hypercube.store.table.TableTraits;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import hypercube.core.layout.LayoutDesign;
@@ -278,8 +279,8 @@ public final class LayoutFollower {
                 .filter(snapshot -> TableName.parse(name).owner().isEmpty())
                 .filter(snapshot -> store().onDisk(() -> store().snapshots().read(snapshot))
                                 .traits()
-                                .view()
-                        == null)
+                                .kind()
+                        == TableTraits.Kind.TABLE)
                 .map(snapshot -> String.join(
                         ".", VersionCatalog.NAME, TableName.DEFAULT_SCHEMA, QuotingUtils.quoteIdentifier(name)))
                 .map(table -> session.table(table).queryExecution().analyzed());

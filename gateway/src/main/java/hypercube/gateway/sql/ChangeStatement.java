@@ -1,5 +1,9 @@
 package hypercube.gateway.sql;
 
+import hypercube.store.table.TableTraits.Kind;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedFunctionName;
+import org.apache.spark.sql.catalyst.plans.logical.CreateUserDefinedFunction;
+import org.apache.spark.sql.catalyst.plans.logical.DropFunction;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
@@ -43,24 +47,24 @@ import org.apache.spark.sql.connector.catalog.Identifier;
 import scala.collection.immutable.List$;
 import scala.collection.immutable.Seq;
 
-/** A parsed statement that changes one of the store's tables or views, and so publishes a version. */
+/** A parsed statement that changes one of the store's tables, views or functions, and so publishes a version. */
 record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     /** Empty for any other statement, such as one about a temporary view or another catalog. */
     static Optional<ChangeStatement> of(SparkSession session, String sql, LogicalPlan parsed) {
         LogicalPlan plan = targetOf(parsed)
                 .map(target -> withComputedName(parsed, target, session))
                 .orElse(parsed);
-        boolean creates = plan instanceof CreateView || plan instanceof V2CreateTablePlan;
+        boolean ignoresViews = plan instanceof CreateView || plan instanceof V2CreateTablePlan || isAboutFunction(plan);
         return targetOf(plan)
                 .flatMap(ChangeStatement::nameOf)
-                .filter(name -> creates || !session.sessionState().catalog().isTempView(name))
+                .filter(name -> ignoresViews || !session.sessionState().catalog().isTempView(name))
                 .flatMap(name -> GatewayCatalog.identifierOf(session, asJava(name)))
                 .map(target -> new ChangeStatement(sql, plan, target));
     }
 
     boolean onlyRemoves() {
         LogicalPlan statement = plan instanceof UnresolvedWith with ? with.child() : plan;
-        return Stream.of(DropTable.class, DropView.class, TruncateTable.class, DeleteFromTable.class)
+        return Stream.of(DropTable.class, DropView.class, DropFunction.class, TruncateTable.class, DeleteFromTable.class)
                 .anyMatch(kind -> kind.isInstance(statement));
     }
 
@@ -70,22 +74,22 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
 
     /** Carries the statement out on the draft of its table. */
     void applyTo(TableDraft draft, SparkSession session) {
-        Optional<Boolean> isView = draft.found().map(found -> found.traits().view() != null);
-        boolean isAboutView = plan instanceof CreateView || plan instanceof DropView;
-        if (isView.equals(Optional.of(!isAboutView))) {
-            throw mistake("%s is a %s, and this statement is for a %s."
-                    .formatted(draft.name(), kind(!isAboutView), kind(isAboutView)));
+        Kind kind = kind();
+        Optional<Kind> found = draft.found().map(own -> own.traits().kind());
+        if (found.filter(other -> other != kind).isPresent()) {
+            throw mistake("%s is a %s, and this statement is for a %s.".formatted(draft.name(), found.get(), kind));
         } else if (plan instanceof CreateView view) {
-            if (isView.isEmpty() || view.replace()) {
+            if (mayDefine(draft, view.replace(), view.allowExisting())) {
                 VersionCatalog.of(session).defineView(draft, queryOf(view));
-            } else if (!view.allowExisting()) {
-                throw mistake("The view %s exists already. Write CREATE OR REPLACE VIEW.".formatted(draft.name()));
+            }
+        } else if (plan instanceof CreateUserDefinedFunction function) {
+            if (mayDefine(draft, function.replace(), function.ignoreIfExists())) {
+                FunctionStatements.define(session, draft, function);
             }
         } else if (plan instanceof DropView drop) {
-            if (isView.isEmpty() && !drop.ifExists()) {
-                throw mistake("There is no view %s.".formatted(draft.name()));
-            }
-            draft.drop();
+            drop(draft, drop.ifExists());
+        } else if (plan instanceof DropFunction drop) {
+            drop(draft, drop.ifExists());
         } else if (plan.exists(part -> part instanceof MergeIntoTable merge && merge.withSchemaEvolution())) {
             throw mistake("A MERGE cannot add columns, so leave out WITH SCHEMA EVOLUTION. A load with --evolve can.");
         } else if (plan.exists(OverwriteByExpression.class::isInstance)) {
@@ -197,7 +201,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                         TruncateTable.class,
                         DropTable.class,
                         DropView.class,
-                        CreateView.class)
+                        CreateView.class, CreateUserDefinedFunction.class, DropFunction.class)
                 .anyMatch(kind -> kind.isInstance(plan));
         return isFirstChild ? Optional.of(plan.children().head()) : Optional.empty();
     }
@@ -215,6 +219,8 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
             return Optional.of(relation.multipartIdentifier());
         } else if (target instanceof UnresolvedTable table) {
             return Optional.of(table.multipartIdentifier());
+        } else if (target instanceof UnresolvedFunctionName function) {
+            return Optional.of(function.multipartIdentifier());
         }
         return target instanceof UnresolvedIdentifier name ? Optional.of(name.nameParts()) : Optional.empty();
     }
@@ -247,8 +253,27 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         return Optional.ofNullable(computed.get());
     }
 
-    private static String kind(boolean isView) {
-        return isView ? "view" : "table";
+    private static boolean isAboutFunction(LogicalPlan plan) {
+        return plan instanceof CreateUserDefinedFunction || plan instanceof DropFunction;
+    }
+
+    private Kind kind() {
+        boolean isAboutView = plan instanceof CreateView || plan instanceof DropView;
+        return isAboutView ? Kind.VIEW : isAboutFunction(plan) ? Kind.FUNCTION : Kind.TABLE;
+    }
+
+    private boolean mayDefine(TableDraft draft, boolean replaces, boolean allowsExisting) {
+        if (draft.found().isPresent() && !replaces && !allowsExisting) {
+            throw mistake("The %s %s exists already. Write CREATE OR REPLACE %s.".formatted(kind(), draft.name(), kind().name()));
+        }
+        return draft.found().isEmpty() || replaces;
+    }
+
+    private void drop(TableDraft draft, boolean ifExists) {
+        if (draft.found().isEmpty() && !ifExists) {
+            throw mistake("There is no %s %s.".formatted(kind(), draft.name()));
+        }
+        draft.drop();
     }
 
     private static CodedException mistake(String reason) {

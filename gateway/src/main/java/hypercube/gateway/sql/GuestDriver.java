@@ -28,6 +28,7 @@ public final class GuestDriver {
 
     public static void install(SparkSessionExtensions extensions) {
         new OneVersionExtension().apply(extensions);
+        new StoredFunctionsExtension().apply(extensions);
         new ForeignTablesExtension().apply(extensions);
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);

@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.store.table.TableTraits;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.TableDraft;
@@ -51,7 +52,7 @@ record DraftTable(TableDraft draft, StructType schema, Optional<SnapshotTable> s
             schema = schema.add(column.name(), CharVarcharUtils.replaceCharVarcharWithString(column.dataType()));
         }
         IcebergSchema.of(new InputSchema("The table " + draft.name(), schema).schema());
-        draft.create(schema, Optional.empty());
+        draft.create(schema, TableTraits.NONE);
         return new DraftTable(draft, schema, Optional.empty());
     }
 

@@ -45,7 +45,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
         implements Table {
     private static final int MOST_NESTED = 32;
 
-    /** The views that this thread is within. */
+    /** The views and functions that this thread is within. */
     private static final ThreadLocal<Deque<TableName>> OPEN = ThreadLocal.withInitial(ArrayDeque::new);
 
     static StoredView of(TableName name, TableTraits traits, long version) {
@@ -70,23 +70,31 @@ record StoredView(String name, Map<String, String> properties, StructType schema
         }
     }
 
-    /** The view whose query this thread is analysing. */
+    /** The view or function whose text this thread is analysing. */
     static Optional<TableName> enclosing() {
         return Optional.ofNullable(OPEN.get().peek());
     }
 
-    /** As for Spark's own permanent views, the session's temporary views, functions and variables are out of sight. */
     static LogicalPlan analyse(TableName name, String query) {
+        try {
+            LogicalPlan parsed = SparkSession.active().sessionState().sqlParser().parseQuery(query);
+            return analyse(TableTraits.Kind.VIEW, name, query, parsed);
+        } catch (ParseException malformed) {
+            throw ExceptionUtils.asRuntimeException(malformed);
+        }
+    }
+
+    /** As for Spark's own permanent views, the session's temporary views, functions and variables are out of sight. */
+    static LogicalPlan analyse(TableTraits.Kind kind, TableName name, String query, LogicalPlan parsed) {
         if (OPEN.get().contains(name) || OPEN.get().size() == MOST_NESTED) {
             throw new CodedException(
                     ErrorCode.BAD_SQL,
-                    "The view %s reads itself, or lies under %d others.".formatted(name, MOST_NESTED));
+                    "The %s %s reads itself, or lies under %d others.".formatted(kind, name, MOST_NESTED));
         }
         var state = SparkSession.active().sessionState();
         Analyzer analyzer = state.analyzer();
         OPEN.get().push(name);
         try {
-            LogicalPlan parsed = state.sqlParser().parseQuery(query);
             return AnalysisContext.withNewAnalysisContext(
                     () -> AnalysisContext.withAnalysisContext(description(name), () -> {
                         admitTableFunctions(query, state);
@@ -95,12 +103,27 @@ record StoredView(String name, Map<String, String> properties, StructType schema
                         analyzer.checkAnalysis(analysed);
                         return analysed;
                     }));
-        } catch (ParseException malformed) {
-            throw ExceptionUtils.asRuntimeException(malformed);
         } finally {
             OPEN.get().pop();
         }
     }
+
+        /** A DataFrame's temporary view has Spark look these tables up again, outside the stored view. */
+        static LogicalPlan inReadersNames(LogicalPlan plan) {
+            if (plan instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable table) {
+                var catalog = (VersionCatalog) relation.catalog().get();
+                var name = catalog.identifierOf(
+                        TableName.parse(table.name()), relation.identifier().get());
+                return relation.copy(
+                        table,
+                        relation.output(),
+                        relation.catalog(),
+                        Option.apply(name),
+                        relation.options(),
+                        relation.timeTravelSpec());
+            }
+            return plan.mapChildren(StoredView::inReadersNames);
+        }
 
     static Rule<LogicalPlan> expansion() {
         return new Expansion();
@@ -171,23 +194,6 @@ record StoredView(String name, Map<String, String> properties, StructType schema
                     return StandIn.of(relation, inReadersNames(view.plan.get()));
                 }
             });
-        }
-
-        /** A DataFrame's temporary view has Spark look these tables up again, outside the stored view. */
-        private static LogicalPlan inReadersNames(LogicalPlan plan) {
-            if (plan instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable table) {
-                var catalog = (VersionCatalog) relation.catalog().get();
-                var name = catalog.identifierOf(
-                        TableName.parse(table.name()), relation.identifier().get());
-                return relation.copy(
-                        table,
-                        relation.output(),
-                        relation.catalog(),
-                        Option.apply(name),
-                        relation.options(),
-                        relation.timeTravelSpec());
-            }
-            return plan.mapChildren(Expansion::inReadersNames);
         }
     }
 }

@@ -154,7 +154,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
         new InputSchema(
                 "The view " + draft.name(),
                 StoredView.analyse(draft.name(), query).schema());
-        draft.create(new StructType(), Optional.of(query));
+        draft.create(new StructType(), TableTraits.ofView(query));
     }
 
     /** The tables and views of a version that the reader may know of, by their full names. */
@@ -170,6 +170,11 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
                 .flatMap(names::find)
                 .filter(snapshot -> traitsOf(snapshot).view() != null)
                 .isPresent();
+    }
+
+    /** Empty if there is no such function, and also if the reader may not know of it. */
+    public Optional<StoredFunction> function(Identifier identifier) {
+        return function(names(version()), identifier);
     }
 
     /** For whom this thread reads. Empty for an operator. */
@@ -299,10 +304,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
 
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
-        loadNamespaceMetadata(namespace);
-        return names(version()).in(namespace).stream()
-                .map(table -> Identifier.of(namespace, table))
-                .toArray(Identifier[]::new);
+        return list(namespace, false);
     }
 
     @Override
@@ -364,11 +366,11 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     }
 
     @Override
-    public Identifier[] listFunctions(String[] namespace) {
-        return new Identifier[0];
+    public Identifier[] listFunctions(String[] namespace) throws NoSuchNamespaceException {
+        return list(namespace, true);
     }
 
-    /** There are none, but saying so lets Spark report a misspelt function as such. */
+    /** A {@link StoredFunction} is found before Spark asks. Saying that there are no others lets it report a misspelt name. */
     @Override
     public UnboundFunction loadFunction(Identifier function) throws NoSuchFunctionException {
         throw new NoSuchFunctionException(function);
@@ -377,8 +379,25 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     private SnapshotTable load(Identifier identifier, Optional<LoadVersion> version) throws NoSuchTableException {
         TableNames names = names(version);
         return names.resolve(identifier)
+                .filter(name -> function(names, identifier).isEmpty())
                 .flatMap(name -> names.find(name).map(snapshot -> new SnapshotTable(store, name.toString(), snapshot)))
                 .orElseThrow(() -> new NoSuchTableException(identifier));
+    }
+
+    private Identifier[] list(String[] namespace, boolean functions) throws NoSuchNamespaceException {
+        loadNamespaceMetadata(namespace);
+        TableNames names = names(version());
+        return names.in(namespace).stream()
+                .map(name -> Identifier.of(namespace, name))
+                .filter(identifier -> function(names, identifier).isPresent() == functions)
+                .toArray(Identifier[]::new);
+    }
+
+    private Optional<StoredFunction> function(TableNames names, Identifier identifier) {
+        return names.resolve(identifier).flatMap(name -> names.find(name)
+                .filter(snapshot -> snapshot.rows() == 0)
+                .map(snapshot -> traitsOf(snapshot).function())
+                .map(definition -> new StoredFunction(name, definition)));
     }
 
     private TableDraft draftOf(Identifier identifier) {

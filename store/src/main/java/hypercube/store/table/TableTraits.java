@@ -1,26 +1,57 @@
 package hypercube.store.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collection;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * What a snapshot records beside its columns and files. The components' names are part of the stored format.
  *
- * @param view the query of a view, which has no files; null for a table
+ * @param view the query of a view, which has no files; otherwise null
+ * @param function the definition of a function, which has no files either; otherwise null
  * @param shared whether everybody may read it, though an analyst owns it
  * @param widened the columns that some files store in a narrower type
  */
-public record TableTraits(String view, boolean shared, Set<String> widened) {
-    public static final TableTraits NONE = new TableTraits(null, false, Set.of());
+public record TableTraits(
+        String view,
+        @JsonInclude(JsonInclude.Include.NON_NULL) FunctionDefinition function,
+        boolean shared,
+        Set<String> widened) {
+    public static final TableTraits NONE = new TableTraits(null, null, false, Set.of());
+
+    /** What a name in a version stands for. */
+    public enum Kind {
+        TABLE,
+        VIEW,
+        FUNCTION;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static TableTraits ofView(String query) {
+        return new TableTraits(query, null, false, Set.of());
+    }
+
+    public static TableTraits ofFunction(FunctionDefinition function) {
+        return new TableTraits(null, function, false, Set.of());
+    }
+
+    public Kind kind() {
+        return view != null ? Kind.VIEW : function != null ? Kind.FUNCTION : Kind.TABLE;
+    }
 
     public TableTraits sharing(boolean isShared) {
-        return new TableTraits(view, isShared, widened);
+        return new TableTraits(view, function, isShared, widened);
     }
 
     public TableTraits widening(Collection<String> columns) {
         Set<String> all = new TreeSet<>(widened);
         all.addAll(columns);
-        return new TableTraits(view, shared, all);
+        return new TableTraits(view, function, shared, all);
     }
 }

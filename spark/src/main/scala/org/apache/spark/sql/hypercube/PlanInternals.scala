@@ -15,7 +15,7 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.FileScanRDD
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
-import org.apache.spark.sql.types.ObjectType
+import org.apache.spark.sql.types.{ObjectType, StructField}
 import org.apache.spark.storage.BroadcastBlockId
 
 object PlanInternals {
@@ -65,6 +65,9 @@ object PlanInternals {
 
   /** A session with the same settings, catalogs and views, which can be changed apart from this one. */
   def copyOf(session: SparkSession): SparkSession = session.cloneSession()
+
+  /** The text of a function's parameter's default. */
+  def defaultOf(parameter: StructField): Option[String] = parameter.getDefault()
 
   /** The catalog's table, also where Spark has wrapped it for a DELETE, UPDATE or MERGE. */
   def tableOf(relation: DataSourceV2Relation): Table = unwrapped(relation.table)

@@ -1,0 +1,186 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.store.catalog.VersionCatalog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A call of a stored function gives what its body would, and belongs to its query's version. */
+@Tag("slow")
+class StoredFunctionsTest {
+    @TempDir
+    static Path home;
+
+    private static SparkSession driver;
+
+    private final SparkSession session = driver.newSession();
+
+    @BeforeAll
+    static void start() {
+        System.setProperty("spark.master", "local[2]");
+        driver = SessionFactory.embedded(home);
+        """
+        CREATE TABLE pay AS FROM VALUES (1,1,2,100), (2,2,3,95), (3,3,1,80), (4,1,3,10), (5,NULL,7,NULL) v(id, src, dst, amount)
+        CREATE FUNCTION twice(n INT) RETURNS BIGINT COMMENT 'Doubles.' RETURN n + n
+        CREATE FUNCTION is_near(a INT, b INT, slack INT DEFAULT 2 + 3) RETURN abs(a - b) <= slack
+        CREATE FUNCTION sent(payer INT) RETURN SELECT sum(amount) FROM pay WHERE src = payer
+        CREATE FUNCTION shifted(n INT) RETURN transform(array(1, 2), x -> x + n)[1] + transform(array(0), n -> n)[0]
+        CREATE FUNCTION paid_by(src INT) RETURNS TABLE (payee BIGINT) RETURN WITH own AS (FROM pay WHERE pay.src = paid_by.src) SELECT dst FROM own
+        CREATE FUNCTION hunt(slack DOUBLE, smallest INT) RETURNS TABLE RETURN SELECT smallest, accounts FROM rings(TABLE(FROM pay WHERE amount > smallest), 'src', 'dst', amount => 'amount', tolerance => slack)
+        CREATE FUNCTION first_ids(n INT) RETURNS TABLE RETURN SELECT twice(id) AS id FROM pay ORDER BY id LIMIT n
+        CREATE VIEW doubled AS SELECT twice(payee) AS n FROM paid_by(1)
+        """.lines().forEach(driver::sql);
+    }
+
+    @AfterAll
+    static void stop() {
+        driver.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT twice(twice(id)) FROM pay WHERE id < 3                          | 4 8
+            SELECT hypercube.public.TWICE('4')                                     | 8
+            SELECT twice(sum(id)) FROM pay GROUP BY twice(src) HAVING twice(count(*)) > 2 | 10
+            SELECT twice(src) FROM pay GROUP BY twice(src)                         | 2 4 6 null
+            SELECT id FROM pay ORDER BY twice(-id) LIMIT 1                         | 5
+            SELECT twice(row_number() OVER (ORDER BY id)) FROM pay WHERE id > 3    | 2 4
+            SELECT transform(array(3), n -> twice(n))[0]                           | 6
+            FROM VALUES (twice(2))                                                 | 4
+            SELECT a.id FROM pay a JOIN pay b ON a.dst = b.src AND is_near(a.amount, b.amount) | 1
+            SELECT is_near(1, 9, slack => 8)                                       | true
+            SELECT sent(dst) FROM pay                                              | 110 80 80 95 null
+            SELECT sent(src + 1) + sent(1) FROM pay WHERE id = 1                   | 205
+            SELECT id FROM pay WHERE EXISTS (FROM range(1) WHERE twice(src) = 6)   | 3
+            SELECT shifted(id) FROM pay WHERE id = 5                               | 7
+            FROM paid_by(1)                                                        | 2 3
+            SELECT a.x FROM paid_by(1) a(x) JOIN paid_by(2) b ON a.x = b.payee     | 3
+            SELECT smallest + accounts[2] FROM hunt(0.2, 50)                       | 53
+            SELECT count(*) FROM hunt(0.1, 50)                                     | 0
+            FROM first_ids(2)                                                      | 2 4
+            FROM doubled                                                           | 4 6
+            SINCE VERSION 0 SELECT twice(payee) FROM paid_by(1)                    | 4 6
+            SHOW USER FUNCTIONS LIKE 'tw*'                                         | hypercube.public.twice
+            """)
+    void aCallGivesWhatItsBodyWould(String sql, String expected) {
+        assertEquals(expected, firstColumn(sql));
+    }
+
+    @Test
+    void aTableFunctionTakesTheColumnsOfARowBesideIt() {
+        session.sql("CREATE FUNCTION onward(payer INT) RETURNS TABLE RETURN SELECT dst FROM pay WHERE src = payer");
+        assertEquals("2 3", firstColumn("SELECT o.dst FROM pay p, LATERAL onward(p.dst) o WHERE p.id = 3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CREATE FUNCTION twice() RETURN 1                                        | exists already
+            CREATE FUNCTION pay() RETURN 1                                          | pay is a table
+            CREATE FUNCTION abs(n INT) RETURN 1                                     | built-in
+            CREATE FUNCTION f(n INT) RETURN m                                       | UNRESOLVED_COLUMN
+            CREATE FUNCTION f(n INT) RETURN n + array(1)                            | DATATYPE_MISMATCH
+            CREATE FUNCTION f(n INT) RETURN sum(n)                                  | aggregate
+            CREATE FUNCTION f(n INT, N INT) RETURN 1                                | twice
+            CREATE FUNCTION f(n INT DEFAULT 1, m INT) RETURN 1                      | defaults last
+            CREATE FUNCTION f(src INT) RETURNS TABLE RETURN FROM pay WHERE src = src | write f.src
+            CREATE FUNCTION f() RETURNS TABLE (a INT) RETURN FROM pay               | declares 1 columns
+            CREATE FUNCTION f() RETURNS TABLE RETURN FROM passing                   | TABLE_OR_VIEW_NOT_FOUND
+            CREATE OR REPLACE FUNCTION twice(n INT) RETURN twice(n)                 | reads itself
+            CREATE OR REPLACE TABLE twice (a INT)                                   | twice is a function
+            DROP VIEW twice                                                         | twice is a function
+            DROP FUNCTION f                                                         | no function f
+            SELECT twice()                                                          | REQUIRED_PARAMETER_NOT_FOUND
+            SELECT twice(1, 2)                                                      | 1 parameters
+            SELECT twice(array(1))                                                  | cannot be made from
+            SELECT twice(DISTINCT 1)                                                | no aggregate
+            SELECT twice(rand() * 9)                                                | a column first
+            SELECT sent(max(id)) FROM pay                                           | a column first
+            SELECT paid_by(1)                                                       | after FROM
+            FROM twice(1)                                                           | gives a value
+            FROM twice                                                              | TABLE_OR_VIEW_NOT_FOUND
+            """)
+    void aMistakeIsExplainedAndChangesNothing(String sql, String words) {
+        session.sql("CREATE TEMP VIEW passing AS SELECT 1 AS a");
+        long before = latest();
+        assertRefused(sql, words);
+        assertEquals(before, latest());
+    }
+
+    @Test
+    void aCallIsPlannedAsItsBodyIs() {
+        String join = "SELECT %s AS n FROM pay a JOIN pay b ON a.dst = b.src AND %s";
+        assertEquals(
+                planOf(join.formatted("CAST(a.id + a.id AS BIGINT)", "abs(a.amount - b.amount) <= 5")),
+                planOf(join.formatted("twice(a.id)", "is_near(a.amount, b.amount)")));
+    }
+
+    @Test
+    void aFunctionIsListedAndDescribedButIsNoTable() {
+        assertEquals("twice(id)", session.sql("SELECT twice(id) FROM pay").columns()[0]);
+        assertEquals(
+                "Body: n + n Comment: Doubles. Function: twice Input: n INT Returns: BIGINT Type: SCALAR",
+                firstColumn("DESCRIBE FUNCTION twice"));
+        assertEquals(0, session.sql("SHOW TABLES LIKE 'twice'").count());
+    }
+
+    @Test
+    void aQueryHasTheFunctionsOfItsVersion() {
+        session.sql("CREATE FUNCTION fee() RETURN 1");
+        session.sql("CREATE VIEW fees AS SELECT fee() AS n");
+        long first = latest();
+        session.sql("SELECT fee() AS n").createOrReplaceTempView("remembered");
+        session.table("fees").createOrReplaceTempView("viewed");
+        session.sql("CREATE FUNCTION IF NOT EXISTS fee() RETURN 3");
+        assertEquals("1", firstColumn("FROM remembered"));
+
+        session.sql("CREATE OR REPLACE FUNCTION fee() RETURN 2");
+        assertEquals("2 2", firstColumn("SELECT fee() UNION ALL FROM viewed"));
+        assertRefused("FROM remembered", "build it again");
+
+        session.sql("DROP FUNCTION fee");
+        assertRefused("FROM fees", "UNRESOLVED_ROUTINE");
+        session.conf().set(VersionCatalog.VERSION, first);
+        assertEquals("1", firstColumn("SELECT fee()"));
+        session.conf().unset(VersionCatalog.VERSION);
+        session.sql("CALL rollback(%d, name => 'fee')".formatted(first));
+        assertEquals("1", firstColumn("FROM fees"));
+    }
+
+    private void assertRefused(String sql, String words) {
+        String message = CodedFailure.of(assertThrows(Exception.class, () -> firstColumn(sql)))
+                .message();
+        assertTrue(message.contains(words), message);
+    }
+
+    private long latest() {
+        return VersionCatalog.of(session).store().latest().orElseThrow().number();
+    }
+
+    private String planOf(String sql) {
+        return session.sql(sql).queryExecution().optimizedPlan().toString().replaceAll("#\\d+", "");
+    }
+
+    private String firstColumn(String sql) {
+        return session.sql(sql).collectAsList().stream()
+                .map(row -> String.valueOf(row.get(0)))
+                .sorted()
+                .collect(Collectors.joining(" "));
+    }
+}
