@@ -3,6 +3,7 @@ package hypercube.spark
 import hypercube.spark.exec.PhysicalPlans
 import hypercube.spark.exec.vector.grouping.{AggregateBelowGroupingSets, HashSortedAggregates}
 import hypercube.spark.exec.vector.pipeline.{PlanPlacedJoins, PlanVectorPipelines}
+import hypercube.spark.graph.GraphFunctions
 import hypercube.spark.logical.PlanOptimizerBarriers
 import hypercube.spark.planner.{PlanCubeJoins, QueryReducer}
 import hypercube.spark.planner.rules.{
@@ -127,6 +128,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
         override def postColumnarTransitions: Rule[SparkPlan] = new KeepRereadResult(session.asInstanceOf[SparkSession])
       })
     SearchFunctions.all.foreach(extensions.injectTableFunction)
+    GraphFunctions.install(extensions)
     extensions.injectTableFunction(Since.function)
     extensions.injectPostHocResolutionRule(_ => ExpandSince)
     extensions.injectOptimizerRule(_ => SkipOldTables)

@@ -6,9 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.graph.RandomGraph;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import org.apache.spark.executor.Executor;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,7 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several executors run the plans of one machine, and each block of probes has its own estimate and count. */
@@ -126,6 +132,35 @@ class ProbesOnAClusterTest {
         assertTrue(
                 !outcome.report().estimate().scans().isEmpty(), outcome.report().estimate()::text);
         assertTrue(outcome.report().networkBytes() >= Long.BYTES * Hops.ROWS * (EXECUTORS - 1) / EXECUTORS);
+    }
+
+    /** The executor dies as it reads the transfers, or with its part of every round as it gives the answer. */
+    @ParameterizedTest
+    @CsvSource({"reach, false", "reach, true", "shortest_paths, true", "components, true"})
+    void aQuestionAboutAGraphOutlivesALossWithinItsBound(String function, boolean diesLast, @TempDir Path folder) {
+        var graph = new RandomGraph(3, 60, 260, false);
+        var search = new RandomGraph.Search(List.of(5, 6, 7), null, 5, true, "forward", 8);
+        var tripwire = new Tripwire(folder, Executor.class, Tripwire.Effect.CRASH).defineIn(spark);
+        graph.defineIn(spark, "paid", 6);
+        spark.sql("CREATE TEMP VIEW tripped AS SELECT id, tripwire(src) AS src, dst, day FROM paid");
+        String rows = function.equals("components")
+                ? "FROM components(TABLE(paid), 'src', 'dst', max_fanout => 8)"
+                : graph.call(function, diesLast ? "paid" : "tripped", search);
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            var found = spark.sql((diesLast ? "SELECT *, tripwire(is_hub) " : "") + rows)
+                    .collectAsList();
+            assertTrue(tripwire.wasReached(), "The fault struck");
+            switch (function) {
+                case "reach" -> graph.assertReach(search, found);
+                case "components" -> graph.assertComponents(8, found);
+                default -> graph.assertShortestPaths(search, found);
+            }
+            var report = watch.report();
+            assertTrue(
+                    report.shuffledRows() + report.otherRows()
+                            <= report.estimate().rows(),
+                    report.fields()::toString);
+        }
     }
 
     private QueryReport run(String sql, Runnable fault) {

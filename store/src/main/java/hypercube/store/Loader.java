@@ -1,6 +1,5 @@
 package hypercube.store;
 
-import hypercube.store.table.TableTraits;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -15,6 +14,7 @@ import hypercube.store.input.StoredColumns;
 import hypercube.store.table.DataFileWriter;
 import hypercube.store.table.DecimalRescaler;
 import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.TableTraits;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
@@ -172,7 +172,9 @@ record Loader(VersionPublisher publisher) {
         SnapshotContents old = publisher.snapshots().read(tables.get(table));
         if (old.traits().kind() != TableTraits.Kind.TABLE) {
             throw new CodedException(
-                    ErrorCode.SCHEMA_MISMATCH, "%s is a %s, so nothing can be appended to it.".formatted(table, old.traits().kind()));
+                    ErrorCode.SCHEMA_MISMATCH,
+                    "%s is a %s, so nothing can be appended to it."
+                            .formatted(table, old.traits().kind()));
         }
         return Optional.of(old);
     }

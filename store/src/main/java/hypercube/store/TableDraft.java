@@ -100,8 +100,7 @@ public final class TableDraft {
     /** Makes the table, view or function anew. It stays shared if it was. */
     public void create(StructType schema, TableTraits traits) {
         boolean shared = found.map(old -> old.traits().shared()).orElse(false);
-        replace(Optional.of(
-                new SnapshotContents(schema, List.of(), traits.sharing(shared))));
+        replace(Optional.of(new SnapshotContents(schema, List.of(), traits.sharing(shared))));
     }
 
     public void drop() {

@@ -16,13 +16,15 @@ import java.util.function.ToLongFunction;
  * @param scans none unless the query has been reduced
  * @param bound for the whole query, unless these blocks are all that will move rows for its joins
  * @param afterJoins the rows that feed no join, such as those of a last grouping or sort
+ * @param graphRounds the most rounds that questions about a graph may take
  */
 public record QueryEstimate(
         List<JoinEstimate> blocks,
         List<String> fallbacks,
         List<ScanEstimate> scans,
         Optional<Bound> bound,
-        Bound afterJoins) {
+        Bound afterJoins,
+        int graphRounds) {
 
     /** @param forecast the likely figure, which promises nothing */
     public record Bound(long rows, long forecast) {
@@ -40,6 +42,19 @@ public record QueryEstimate(
 
     public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans) {
         this(blocks, fallbacks, scans, Optional.empty(), Bound.ZERO);
+    }
+
+    public QueryEstimate(
+            List<JoinEstimate> blocks,
+            List<String> fallbacks,
+            List<ScanEstimate> scans,
+            Optional<Bound> bound,
+            Bound afterJoins) {
+        this(blocks, fallbacks, scans, bound, afterJoins, 0);
+    }
+
+    public QueryEstimate withGraphRounds(int most) {
+        return new QueryEstimate(blocks, fallbacks, scans, bound, afterJoins, most);
     }
 
     /** A bound as it is told. It may be infinite. */
@@ -79,6 +94,7 @@ public record QueryEstimate(
         fields.put("is_bound", isBound());
         fields.put("forecast_rows", forecastRows());
         fields.put("most_rows_after_joins", rowsAfterJoins());
+        fields.put("most_graph_rounds", graphRounds);
         fields.put("estimated_worker_rows_max", sum(JoinEstimate::workerRowsMax));
         fields.put("textbook_rows", sum(JoinEstimate::textbookRows));
         fields.put("survey_bytes", sum(JoinEstimate::surveyBytes));
@@ -101,9 +117,13 @@ public record QueryEstimate(
             paragraphs.add(ScanEstimate.text(scans));
         }
         if (isBound()) {
-            paragraphs.add(("Estimate in all: at most %,d rows shuffled\n"
-                                    + "  - This is an upper bound, since a join reads rows that must be computed first, or is left to Spark.\n")
-                            .formatted(rows())
+            paragraphs.add(("Estimate in all: at most %,d rows shuffled\n" + "  - This is an upper bound, since %s.\n")
+                            .formatted(
+                                    rows(),
+                                    graphRounds > 0
+                                            ? "a question about a graph takes up to %d rounds, and it covers them all"
+                                                    .formatted(graphRounds)
+                                            : "a join reads rows that must be computed first, or is left to Spark")
                     + (2 * forecastRows() < rows() ? "  - About %,d are likely.\n".formatted(forecastRows()) : ""));
         } else if (blocks.size() > 1) {
             paragraphs.add(

@@ -9,6 +9,8 @@ import java.util.Map;
  * @param otherRows rows that Spark moved outside the cube; a broadcast row counts once for each executor
  * @param layoutRows the rows that were moved to build a layout, if this query was the first to use it
  * @param networkBytes all that crossed between executors for the query, the layout's rows included
+ * @param graphRounds the rounds that questions about a graph have taken
+ * @param graphRows the rows that those rounds have shuffled
  */
 public record QueryReport(
         QueryEstimate estimate,
@@ -17,9 +19,11 @@ public record QueryReport(
         long layoutRows,
         long networkBytes,
         ReductionReport reduction,
-        OperatorReport operators) {
+        OperatorReport operators,
+        int graphRounds,
+        long graphRows) {
     public long shuffledRows() {
-        return blocks.stream().mapToLong(JoinReport::rows).sum();
+        return blocks.stream().mapToLong(JoinReport::rows).sum() + graphRows;
     }
 
     /** The estimated and the measured figures, under the names that JSON output gives them. */
@@ -42,7 +46,7 @@ public record QueryReport(
         operators.addTo(fields);
         fields.put(
                 "shuffle_rounds",
-                blocks.stream().mapToInt(JoinReport::round).max().orElse(0));
+                blocks.stream().mapToInt(JoinReport::round).max().orElse(0) + graphRounds);
         fields.putAll(reduction.fields());
         fields.put("ledgers", blocks.stream().map(JoinReport::fields).toList());
         return fields;

@@ -1,6 +1,5 @@
 package hypercube.gateway.query;
 
-import hypercube.store.table.TableTraits;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import hypercube.core.layout.LayoutDesign;
@@ -10,6 +9,7 @@ import hypercube.spark.layout.StandingLayout;
 import hypercube.store.Store;
 import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.table.TableTraits;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.VersionPin;
 import java.time.Duration;

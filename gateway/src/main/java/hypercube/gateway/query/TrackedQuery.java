@@ -62,7 +62,9 @@ public final class TrackedQuery {
             0,
             0,
             ReductionReport.NONE,
-            OperatorReport.NONE);
+            OperatorReport.NONE,
+            0,
+            0);
 
     private final QuerySubmission request;
     private final String session;

@@ -1,9 +1,5 @@
 package hypercube.gateway.sql;
 
-import hypercube.store.table.TableTraits.Kind;
-import org.apache.spark.sql.catalyst.analysis.UnresolvedFunctionName;
-import org.apache.spark.sql.catalyst.plans.logical.CreateUserDefinedFunction;
-import org.apache.spark.sql.catalyst.plans.logical.DropFunction;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
@@ -13,6 +9,7 @@ import hypercube.gateway.internals.SparkInternals;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.TableDraft;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.table.TableTraits.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,13 +17,16 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.PlanWithUnresolvedIdentifier;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedFunctionName;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
 import org.apache.spark.sql.catalyst.plans.logical.ColumnDefinition;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTable;
+import org.apache.spark.sql.catalyst.plans.logical.CreateUserDefinedFunction;
 import org.apache.spark.sql.catalyst.plans.logical.CreateView;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.DropFunction;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.DropView;
 import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
@@ -57,14 +57,16 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
         boolean ignoresViews = plan instanceof CreateView || plan instanceof V2CreateTablePlan || isAboutFunction(plan);
         return targetOf(plan)
                 .flatMap(ChangeStatement::nameOf)
-                .filter(name -> ignoresViews || !session.sessionState().catalog().isTempView(name))
+                .filter(name ->
+                        ignoresViews || !session.sessionState().catalog().isTempView(name))
                 .flatMap(name -> GatewayCatalog.identifierOf(session, asJava(name)))
                 .map(target -> new ChangeStatement(sql, plan, target));
     }
 
     boolean onlyRemoves() {
         LogicalPlan statement = plan instanceof UnresolvedWith with ? with.child() : plan;
-        return Stream.of(DropTable.class, DropView.class, DropFunction.class, TruncateTable.class, DeleteFromTable.class)
+        return Stream.of(
+                        DropTable.class, DropView.class, DropFunction.class, TruncateTable.class, DeleteFromTable.class)
                 .anyMatch(kind -> kind.isInstance(statement));
     }
 
@@ -201,7 +203,9 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
                         TruncateTable.class,
                         DropTable.class,
                         DropView.class,
-                        CreateView.class, CreateUserDefinedFunction.class, DropFunction.class)
+                        CreateView.class,
+                        CreateUserDefinedFunction.class,
+                        DropFunction.class)
                 .anyMatch(kind -> kind.isInstance(plan));
         return isFirstChild ? Optional.of(plan.children().head()) : Optional.empty();
     }
@@ -264,7 +268,8 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
 
     private boolean mayDefine(TableDraft draft, boolean replaces, boolean allowsExisting) {
         if (draft.found().isPresent() && !replaces && !allowsExisting) {
-            throw mistake("The %s %s exists already. Write CREATE OR REPLACE %s.".formatted(kind(), draft.name(), kind().name()));
+            throw mistake("The %s %s exists already. Write CREATE OR REPLACE %s."
+                    .formatted(kind(), draft.name(), kind().name()));
         }
         return draft.found().isEmpty() || replaces;
     }

@@ -97,7 +97,8 @@ public final class DriverSettings {
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
         String ours = Stream.of(
-                        OneVersionExtension.class, StoredFunctionsExtension.class,
+                        OneVersionExtension.class,
+                        StoredFunctionsExtension.class,
                         ForeignTablesExtension.class,
                         GroupLimitsExtension.class,
                         HypercubeExtension.class,

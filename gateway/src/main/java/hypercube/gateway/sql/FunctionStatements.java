@@ -37,10 +37,15 @@ final class FunctionStatements {
         }
         String body = statement.exprText().isDefined()
                 ? statement.exprText().get()
-                : (statement.isTableFunc() ? "%s" : "(%s\n)").formatted(statement.queryText().get());
+                : (statement.isTableFunc() ? "%s" : "(%s\n)")
+                        .formatted(statement.queryText().get());
         String returns = statement.returnTypeText().equalsIgnoreCase("table") ? "" : statement.returnTypeText();
         var definition = new FunctionDefinition(
-                textOf(statement.inputParamText()), statement.isTableFunc(), returns, body, textOf(statement.comment()));
+                textOf(statement.inputParamText()),
+                statement.isTableFunc(),
+                returns,
+                body,
+                textOf(statement.comment()));
         StoredFunctionsExtension.callable(session, new StoredFunction(draft.name(), definition))
                 .check();
         draft.create(new StructType(), TableTraits.ofFunction(definition));
@@ -54,8 +59,8 @@ final class FunctionStatements {
         return Optional.of(asJava(name.multipartIdentifier()))
                 .filter(parts -> parts.size() > 1 || !isSparks(session, parts.get(0)))
                 .flatMap(parts -> StoredFunctionsExtension.find(session, parts))
-                .map(function ->
-                        new Procedure("describe_function", "", UserRole.ANALYST, List.of(), call -> describe(function)));
+                .map(function -> new Procedure(
+                        "describe_function", "", UserRole.ANALYST, List.of(), call -> describe(function)));
     }
 
     private static ProcedureResult describe(StoredFunction function) {

@@ -188,7 +188,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         return since.map(clause -> clause.around(parsed, session))
                 .or(() -> change.map(ChangeProcedures::carryingOut)
                         .or(() -> ViewListing.of(session, parsed))
-.or(() -> FunctionStatements.description(session, parsed))
+                        .or(() -> FunctionStatements.description(session, parsed))
                         .map(this::callOf))
                 .or(() -> TemporaryViewDrop.of(session, parsed))
                 .orElse(parsed);

@@ -145,6 +145,8 @@ class ReportPageTest {
                 0,
                 0,
                 ReductionReport.NONE,
-                OperatorReport.NONE);
+                OperatorReport.NONE,
+                0,
+                0);
     }
 }

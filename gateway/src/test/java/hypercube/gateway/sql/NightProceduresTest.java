@@ -112,6 +112,16 @@ class NightProceduresTest {
     }
 
     @Test
+    void aResumedNightKeepsTheStoredFunctionsOfItsVersion() {
+        session.sql("CREATE FUNCTION rows_wanted() RETURN 2");
+        String sql = "FROM range(rows_wanted())";
+        night(Map.of("a", sql), "");
+        session.sql("CREATE OR REPLACE FUNCTION rows_wanted() RETURN 3");
+        JsonNode log = night(Map.of("a", sql, "b", sql + " AS b"), "");
+        assertEquals(List.of("2", "2"), log.path("queries").findValuesAsText("result_rows"), log::toString);
+    }
+
+    @Test
     void aResultOfAnotherUdfIsNotKept() {
         session.udf().register("fee", (UDF0<Integer>) () -> 1, DataTypes.IntegerType);
         assertEquals("", errorOf("SELECT fee() AS n"));

@@ -5,12 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.CodedFailure;
-import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.store.catalog.VersionCatalog;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -41,8 +38,8 @@ class StoredFunctionsTest {
         CREATE FUNCTION is_near(a INT, b INT, slack INT DEFAULT 2 + 3) RETURN abs(a - b) <= slack
         CREATE FUNCTION sent(payer INT) RETURN SELECT sum(amount) FROM pay WHERE src = payer
         CREATE FUNCTION shifted(n INT) RETURN transform(array(1, 2), x -> x + n)[1] + transform(array(0), n -> n)[0]
-        CREATE FUNCTION paid_by(src INT) RETURNS TABLE (payee BIGINT) RETURN WITH own AS (FROM pay WHERE pay.src = paid_by.src) SELECT dst FROM own
-        CREATE FUNCTION hunt(slack DOUBLE, smallest INT) RETURNS TABLE RETURN SELECT smallest, accounts FROM rings(TABLE(FROM pay WHERE amount > smallest), 'src', 'dst', amount => 'amount', tolerance => slack)
+        CREATE FUNCTION paid_by(src INT) RETURNS TABLE (payee BIGINT) RETURN WITH own AS (SELECT * FROM pay WHERE pay.src = paid_by.src) SELECT dst FROM own
+        CREATE FUNCTION hunt(slack DOUBLE, smallest INT) RETURNS TABLE RETURN SELECT smallest, accounts FROM rings(TABLE(SELECT * FROM pay WHERE amount > smallest), 'src', 'dst', amount => 'amount', tolerance => slack)
         CREATE FUNCTION first_ids(n INT) RETURNS TABLE RETURN SELECT twice(id) AS id FROM pay ORDER BY id LIMIT n
         CREATE VIEW doubled AS SELECT twice(payee) AS n FROM paid_by(1)
         """.lines().forEach(driver::sql);
@@ -68,7 +65,7 @@ class StoredFunctionsTest {
             SELECT is_near(1, 9, slack => 8)                                       | true
             SELECT sent(dst) FROM pay                                              | 110 80 80 95 null
             SELECT sent(src + 1) + sent(1) FROM pay WHERE id = 1                   | 205
-            SELECT id FROM pay WHERE EXISTS (FROM range(1) WHERE twice(src) = 6)   | 3
+            SELECT id FROM pay WHERE EXISTS (SELECT 1 FROM range(1) WHERE twice(src) = 6)   | 3
             SELECT shifted(id) FROM pay WHERE id = 5                               | 7
             FROM paid_by(1)                                                        | 2 3
             SELECT a.x FROM paid_by(1) a(x) JOIN paid_by(2) b ON a.x = b.payee     | 3
@@ -99,7 +96,7 @@ class StoredFunctionsTest {
             CREATE FUNCTION f(n INT) RETURN sum(n)                                  | aggregate
             CREATE FUNCTION f(n INT, N INT) RETURN 1                                | twice
             CREATE FUNCTION f(n INT DEFAULT 1, m INT) RETURN 1                      | defaults last
-            CREATE FUNCTION f(src INT) RETURNS TABLE RETURN FROM pay WHERE src = src | write f.src
+            CREATE FUNCTION f(src INT) RETURNS TABLE RETURN SELECT id FROM pay WHERE src = src | write f.src
             CREATE FUNCTION f() RETURNS TABLE (a INT) RETURN FROM pay               | declares 1 columns
             CREATE FUNCTION f() RETURNS TABLE RETURN FROM passing                   | TABLE_OR_VIEW_NOT_FOUND
             CREATE OR REPLACE FUNCTION twice(n INT) RETURN twice(n)                 | reads itself

@@ -1,6 +1,7 @@
 package hypercube.spark.exec
 
 import scala.collection.concurrent.TrieMap
+import scala.reflect.ClassTag
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.tile.ColumnarRows
@@ -14,18 +15,20 @@ import org.apache.spark.rdd.RDD
  *
  * @param readings is held here because the driver refers to it only weakly
  */
-private[exec] final class SameRowsRdd private (
-    chunks: RDD[ColumnarRows],
+private[exec] final class SameRowsRdd[T: ClassTag] private (
+    chunks: RDD[T],
+    measure: T => (Int, Long),
     account: Int,
     @transient val readings: RequestHandler)
-    extends RDD[ColumnarRows](chunks) {
-  override protected def getPartitions: Array[Partition] = firstParent[ColumnarRows].partitions
+    extends RDD[T](chunks) {
+  override protected def getPartitions: Array[Partition] = firstParent[T].partitions
 
-  override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
+  override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
     var rows, digest = 0L
-    firstParent[ColumnarRows].iterator(partition, task).tapEach { chunk =>
-      rows += chunk.size
-      digest += chunk.digest
+    firstParent[T].iterator(partition, task).tapEach { chunk =>
+      val (size, own) = measure(chunk)
+      rows += size
+      digest += own
     } ++ {
       if (!ExecutorRuntime.here.ask[Boolean](account, DriverRequest.CompareReading(partition.index, rows, digest))) {
         throw new CodedException(
@@ -40,10 +43,14 @@ private[exec] final class SameRowsRdd private (
 }
 
 private[spark] object SameRowsRdd {
-  def of(chunks: RDD[ColumnarRows], runtime: DriverRuntime): RDD[ColumnarRows] = {
+  def of(chunks: RDD[ColumnarRows], runtime: DriverRuntime): RDD[ColumnarRows] =
+    measured(chunks, runtime)(chunk => (chunk.size, chunk.digest))
+
+  /** @param measure gives a chunk's rows, and the sum of their hashes */
+  def measured[T: ClassTag](chunks: RDD[T], runtime: DriverRuntime)(measure: T => (Int, Long)): RDD[T] = {
     val (account, readings) = (runtime.scheduler.newShuffleId(), new FirstReadings)
     runtime.open(account, readings)
-    new SameRowsRdd(chunks, account, readings)
+    new SameRowsRdd(chunks, measure, account, readings)
   }
 
   private[exec] final class FirstReadings extends RequestHandler {

@@ -29,7 +29,9 @@ private[functions] final class ParameterBinding(
   }.toMap
 
   private val values: Map[Expression, Expression] =
-    arguments.collect { case (parameter, Some(value)) if !value.foldable => standIns(lower(parameter.name)) -> value }.toMap
+    arguments.collect {
+      case (parameter, Some(value)) if !value.foldable => standIns(lower(parameter.name)) -> value
+    }.toMap
 
   /** The parameters that the body names without the function's name. */
   private val unqualified = mutable.Set.empty[String]
@@ -48,8 +50,8 @@ private[functions] final class ParameterBinding(
           (name, inParsed(query).asInstanceOf[SubqueryAlias], depth)
         })
       case windows: WithWindowDefinition =>
-        windows.copy(windowDefinitions =
-          windows.windowDefinitions.transform((_, own) => inParsed(own, Set.empty).asInstanceOf[WindowSpecDefinition]))
+        windows.copy(windowDefinitions = windows.windowDefinitions.transform((_, own) =>
+          inParsed(own, Set.empty).asInstanceOf[WindowSpecDefinition]))
       case _ => plan
     }
     prepared.mapExpressions(inParsed(_, Set.empty)).mapChildren(inParsed)
@@ -63,7 +65,8 @@ private[functions] final class ParameterBinding(
 
   /** Whether the analysis has failed where the value of a parameter is needed. */
   def lacksAConstant(mistake: String): Boolean = standIns.values.exists {
-    case unknown: Placeholder => mistake.contains("FOLDABLE") || mistake.contains("[BAD_ARGUMENT]") && mistake.contains(unknown.sql)
+    case unknown: Placeholder =>
+      mistake.contains("FOLDABLE") || mistake.contains("[BAD_ARGUMENT]") && mistake.contains(unknown.sql)
     case _ => false
   }
 

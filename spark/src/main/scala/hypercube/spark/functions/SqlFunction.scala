@@ -50,7 +50,8 @@ final class SqlFunction(
   private[functions] def valueOf(arguments: Seq[Expression]): Expression = {
     val binding = bound(arguments)
     val label = s"$name(${arguments.map(toPrettySQL(_)).mkString(", ")})"
-    ExpandedCall(binding.inValue(explained(expand(binding)).expressions.head.children.head), fullName, definition)(label)
+    ExpandedCall(binding.inValue(explained(expand(binding)).expressions.head.children.head), fullName, definition)(
+      label)
   }
 
   private[functions] def tableOf(arguments: Seq[Expression]): LogicalPlan = {
@@ -94,7 +95,10 @@ final class SqlFunction(
     if (arguments.exists(_.exists(_.isInstanceOf[FunctionTableSubqueryArgumentExpression])))
       refuse("a TABLE cannot be its argument")
     val inOrder = NamedParametersSupport.defaultRearrange(signature, arguments, name, caseInsensitiveResolution)
-    new ParameterBinding(name, parameters.lazyZip(inOrder).map((own, value) => own -> Some(converted(value, own))), refuse)
+    new ParameterBinding(
+      name,
+      parameters.lazyZip(inOrder).map((own, value) => own -> Some(converted(value, own))),
+      refuse)
   }
 
   private def defaultOf(parameter: StructField): Option[Expression] = PlanInternals.defaultOf(parameter).map { text =>

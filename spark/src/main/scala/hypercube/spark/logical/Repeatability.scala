@@ -91,7 +91,7 @@ object Repeatability {
     case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: Join | _: LateralJoin | _: Sort => true
     case _: RepartitionByExpression | _: SubqueryAlias | _: View | _: ResolvedHint => true
     case _: WithCTE | _: CTERelationDef | _: SubplanCopy | _: OptimizerBarrier => true
-    case _: BroadcastJoins | _: BroadcastInput => true
+    case _: BroadcastJoins | _: BroadcastInput | _: GraphRounds => true
     case _ => node.children.isEmpty
   }
 

@@ -16,6 +16,7 @@ import hypercube.spark.logical.{
   CubeJoin,
   FallbackPolicy,
   Materialized,
+  GraphRounds,
   MultiJoin,
   SharedSubplan,
   UnsharedChoices
@@ -145,6 +146,6 @@ private[spark] object ExplainCube extends SparkStrategy {
       fallbacks.result().distinct.asJava,
       reduction.scans,
       bound.toJava,
-      after.told)
+      after.told).withGraphRounds(GraphRounds.mostIn(optimised))
   }
 }

@@ -1,6 +1,7 @@
 package hypercube.spark.query
 
 import hypercube.spark.ledger.StatementLedger
+import hypercube.spark.logical.GraphRounds
 import hypercube.spark.planner.QueryReducer
 import hypercube.spark.planner.bounds.ShuffleBound
 import hypercube.spark.planner.rules.RecogniseMultiJoins
@@ -34,6 +35,7 @@ private[spark] final class QueryOwner private (optimised: LogicalPlan, pivoted: 
       scope: QueryScope): Unit =
     ledger.tellOnce {
       val estimated = blocks.prepareAll(session, scope.root)
+      stats.expectRounds(GraphRounds.mostIn(optimised))
       val conf = HypercubeSettings.tuning(session.sessionState.conf)
       // The layout may have gone since the plan was reduced over it.
       def isReduced(plan: LogicalPlan) = plan.exists(stats.reductionOf(_).exists(QueryReducer.isUnderWay))

@@ -1,7 +1,7 @@
 package hypercube.spark.query
 
 import java.util.Optional
-import java.util.concurrent.atomic.AtomicInteger
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 import java.util.function.Consumer
 
 import scala.collection.mutable
@@ -41,7 +41,10 @@ final class QueryStats private[spark] (
   private val layoutBudget = new LayoutBudget
   @volatile private var isReducing = !isAside
   private var furthest = 0.0
-  private val waits = new AtomicInteger
+  private val waits, mostGraphRounds, graphRounds = new AtomicInteger
+
+  /** The part of the ledger's other rows that rounds over a graph have shuffled. It is added to after the ledger. */
+  private[spark] val graphRows = new AtomicLong
 
   /** The leases that closing lets go of. None if nobody will close this, or somebody has. */
   private var holdings: Option[List[AutoCloseable]] = Option.when(ledger.isWatched)(Nil)
@@ -49,11 +52,13 @@ final class QueryStats private[spark] (
   def report(): QueryReport = new QueryReport(
     estimate,
     ledger.blocks.flatMap(_.report).asJava,
-    ledger.otherRows,
+    -graphRows.get + ledger.otherRows,
     ledger.layoutRows + layoutBudget.wastedRows,
     ledger.networkBytes,
     reduction(),
-    synchronized(new OperatorReport(vectorOperators, rowOperators.asJava))
+    synchronized(new OperatorReport(vectorOperators, rowOperators.asJava)),
+    graphRounds.get,
+    graphRows.get
   )
 
   /** The layout's estimate and the ceilings, which are known before the layout is built and before the first pass. */
@@ -176,6 +181,11 @@ final class QueryStats private[spark] (
     listener.follow(none)
   }
 
+  /** Has the estimate tell that questions about a graph may take so many rounds. */
+  private[spark] def expectRounds(most: Int): Unit = mostGraphRounds.addAndGet(most)
+
+  private[spark] def beganRound(): Unit = graphRounds.incrementAndGet()
+
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
 
   private[spark] def plannedOperator(whyRowByRow: Option[String]): Unit = synchronized {
@@ -183,11 +193,12 @@ final class QueryStats private[spark] (
   }
 
   private[spark] def hasJoin: Boolean =
-    ledger.blocks.nonEmpty || synchronized(fallbacks.nonEmpty || reductions.nonEmpty)
+    ledger.blocks.nonEmpty || mostGraphRounds.get > 0 || synchronized(fallbacks.nonEmpty || reductions.nonEmpty)
 
   private[spark] def scans: Seq[ScanEstimate] = synchronized(reductions).flatMap(_.scans)
 
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
-  private def estimate: QueryEstimate = ledger.estimate(synchronized(fallbacks), scans)
+  private def estimate: QueryEstimate =
+    ledger.estimate(synchronized(fallbacks), scans).withGraphRounds(mostGraphRounds.get)
 }

@@ -41,14 +41,14 @@ private[rings] final case class HopRules(
       all: Seq[Expression],
       listed: Seq[Expression] => Expression): LogicalPlan = {
     val joined = hops
-      .map[LogicalPlan](hop => SubqueryAlias(hop.alias, transfers()))
+      .map[LogicalPlan](hop => AccountList.narrowed(SubqueryAlias(hop.alias, transfers()), all))
       .reduce(Join(_, _, Inner, None, JoinHint.NONE))
     val columns = Seq(
       Alias(Literal(hops.size), "length")(),
       Alias(listed(accounts), "accounts")(),
       Alias(listed(hops.map(_.row)), "hops")(explicitMetadata = Some(roles))
     )
-    Project(columns, Filter(all.reduce(And), joined))
+    Project(columns, Filter(all.filterNot(AccountList.isMetByAJoin).reduce(And), joined))
   }
 
   /** Tells a drawing which fields of a hop are its time and its amount. */

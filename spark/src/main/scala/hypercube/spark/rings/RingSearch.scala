@@ -6,7 +6,8 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
  * A search for rings: one block of inner joins for each length. If accounts are asked for, a short ring has a block for each
- * place of such an account, which keeps every bound tight. For a long one so many blocks would cost more than they save.
+ * place of such an account, which keeps every bound tight. For a long one so many blocks would cost more than they save, unless
+ * the accounts come from a query, which only a block for each place can join.
  */
 private[rings] final class RingSearch(rules: HopRules, through: Option[AccountList]) {
   import rules.{dst, money, src, timing}
@@ -16,7 +17,7 @@ private[rings] final class RingSearch(rules: HopRules, through: Option[AccountLi
     val accounts = hops.map(_(src))
     val isRing = rules.linked(hops :+ hops.head) ++ distinctAccounts(hops)
     through match {
-      case Some(wanted) if length > RingSearch.MostPlaces && timing.forall(_.hasEvenWindow) =>
+      case Some(wanted: AccountList.Written) if length > RingSearch.MostPlaces && timing.forall(_.hasEvenWindow) =>
         Seq(new TurnedRingSearch(rules, wanted).block(hops, isRing))
       case _ =>
         through

@@ -12,21 +12,26 @@ import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
-/** Reads and checks the arguments of one call of `rings` or `paths`. */
-private[rings] final class SearchArguments(function: String, byName: Map[String, Expression]) {
+/** Reads and checks the arguments of one call of `rings`, `paths` or another function over a table of transfers. */
+private[spark] final class SearchArguments(function: String, byName: Map[String, Expression]) {
   import SearchArguments._
 
-  private val table: LogicalPlan = byName("transfers") match {
+  val table: LogicalPlan = byName("transfers") match {
     case argument: FunctionTableSubqueryArgumentExpression if !argument.hasRepartitioning => argument.plan
     case _ => refuse("transfers", "write TABLE(name) or TABLE(SELECT ...)")
   }
 
-  private val (src, dst) = (accountColumn("src"), accountColumn("dst"))
+  val (src, dst) = (accountColumn("src"), accountColumn("dst"))
 
   /** The table that every hop reads. */
-  val source: CTERelationDef = CTERelationDef(sameForEveryHop(table))
+  private lazy val source: CTERelationDef = CTERelationDef(sameForEveryHop(table))
 
-  def rules: HopRules = HopRules(
+  private var lists = Vector.empty[CTERelationDef]
+
+  /** What the rules and the lists of accounts that have been asked for refer to. */
+  def definitions: Seq[CTERelationDef] = source +: lists
+
+  private[rings] def rules: HopRules = HopRules(
     () => CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming),
     src.name,
     dst.name,
@@ -44,16 +49,34 @@ private[rings] final class SearchArguments(function: String, byName: Map[String,
     shortest to most.getOrElse(least.getOrElse(UsualMost))
   }
 
-  /** One account, or an array of them. Only an argument that is left out, or is a plain NULL, asks for all accounts. */
-  def accounts(parameter: String): Option[AccountList] = Option.when(byName(parameter).dataType != NullType) {
-    val listed = constant(parameter, "an account, or an array of accounts") {
+  /** Only an argument that is left out, or is a plain NULL, asks for all accounts. */
+  def accounts(parameter: String): Option[AccountList] = byName(parameter) match {
+    case query: FunctionTableSubqueryArgumentExpression => Some(queried(parameter, query))
+    case constant => Option.when(constant.dataType != NullType)(written(parameter))
+  }
+
+  def timeColumn: Option[StructField] = column("time", "timestamps, dates or numbers")(isTime)
+
+  private def queried(parameter: String, query: FunctionTableSubqueryArgumentExpression): AccountList = {
+    val columns = query.plan.output
+    if (columns.size != 1 || query.hasRepartitioning) refuse(parameter, "write TABLE(SELECT ...) with one column")
+    if (isText(src.dataType) != isText(columns.head.dataType))
+      refuse(
+        parameter,
+        s"it holds ${columns.head.dataType.sql}, and the column '${src.name}' holds ${src.dataType.sql}")
+    lists :+= CTERelationDef(sameForEveryHop(query.plan))
+    AccountList.Queried(lists.last)
+  }
+
+  private def written(parameter: String): AccountList = {
+    val listed = constant(parameter, "an account, an array of accounts or TABLE(SELECT ...)") {
       case Literal(all: ArrayData, ArrayType(kind, _)) =>
         all.toObjectArray(kind).toSeq.filter(_ != null).map(Literal(_, kind))
       case one => Seq(one)
     }.getOrElse(Nil)
-    if (src.dataType.isInstanceOf[StringType] && listed.exists(!_.dataType.isInstanceOf[StringType]))
+    if (isText(src.dataType) && !listed.forall(account => isText(account.dataType)))
       refuse(parameter, s"the column '${src.name}' holds text, so put the account in quotes")
-    AccountList(listed)
+    AccountList.Written(listed)
   }
 
   def refuse(parameter: String, advice: String): Nothing =
@@ -68,7 +91,7 @@ private[rings] final class SearchArguments(function: String, byName: Map[String,
   private def timing: Option[HopRules.Timing] = {
     val window = constant("window", "an interval or a number") { case span if isSpan(span.dataType) => span }
     val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
-    val time = column("time", "timestamps, dates or numbers")(isTime)
+    val time = timeColumn
     if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
     time.map(column => HopRules.Timing(column.name, column.dataType, ordered.getOrElse(true), window))
   }
@@ -100,7 +123,7 @@ private[rings] final class SearchArguments(function: String, byName: Map[String,
     }
 
   /** An argument that is left out or NULL has no value. */
-  private def constant[T](parameter: String, wanted: String)(read: PartialFunction[Literal, T]): Option[T] = {
+  def constant[T](parameter: String, wanted: String)(read: PartialFunction[Literal, T]): Option[T] = {
     val argument = byName(parameter)
     def wrong = refuse(parameter, s"give $wanted, not ${argument.sql}")
     if (!argument.foldable) wrong
@@ -129,6 +152,8 @@ private object SearchArguments {
     val mayChoose = Repeatability.makesAChoice(table) || table.containsPattern(TreePattern.CTE)
     if (mayChoose && !PlanInternals.readsOuterRows(table)) SubplanCopy(table)(new Object) else table
   }
+
+  private def isText(dataType: DataType): Boolean = dataType.isInstanceOf[StringType]
 
   private def isTime(dataType: DataType): Boolean = dataType match {
     case TimestampType | TimestampNTZType | DateType | _: NumericType => true

@@ -32,6 +32,6 @@ object SearchFunctions {
       byName =>
         val arguments = new SearchArguments(name, byName)
         val all = blocks(arguments)
-        WithCTE(if (all.size == 1) all.head else Union(all), Seq(arguments.source))
+        WithCTE(if (all.size == 1) all.head else Union(all), arguments.definitions)
     }
 }

@@ -10,7 +10,7 @@ import org.apache.spark.sql.types.IntegerType
  * least such account of the ring. So the ring's own first hop may be any: it is the one that does not follow the hop
  * before it in time and amount. Each result is turned to begin there.
  */
-private[rings] final class TurnedRingSearch(rules: HopRules, wanted: AccountList) {
+private[rings] final class TurnedRingSearch(rules: HopRules, wanted: AccountList.Written) {
   import rules.{money, src, timing}
 
   /** @param isRing whether the hops form a ring of distinct accounts */

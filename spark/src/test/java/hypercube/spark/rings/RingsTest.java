@@ -113,6 +113,23 @@ class RingsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"2, 4, amount => 'amount', tolerance => 0.1", "6, time => 'day'"})
+    void findsThroughAQuerysAccountsWhatItFindsThroughAList(String options) {
+        var sql = "SELECT accounts, hops.id FROM rings(TABLE(paid), 'from', 'pay ee', " + options + ", through => %s)";
+        var listed = spark.sql(sql.formatted("array('n2', 'n5')"));
+        var queried = spark.sql(sql.formatted("TABLE(FROM VALUES ('n2'), (NULL), ('n5'), ('n2'))"));
+        assertEquals(sorted(listed.collectAsList()), sorted(queried.collectAsList()));
+    }
+
+    @Test
+    void everyLengthHasTheSameChoiceOfAccounts() {
+        var starts = spark.sql("""
+                SELECT DISTINCT accounts[0] FROM paths(TABLE(paid), 'from', 'pay ee',
+                    from => TABLE(SELECT 'n' || id % 9 FROM range(0, 900, 1, 4) ORDER BY rand() LIMIT 1))""");
+        assertEquals(1, starts.count());
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "NULL",
@@ -146,6 +163,11 @@ class RingsTest {
         var bounds = "time => 'day', window => INTERVAL 6 DAY, amount => 'amount', tolerance => 0.2";
         return Stream.of(
                 arguments("from => 'n1'", 1, 3, fromOne),
+                arguments(
+                        "from => TABLE(SELECT `from` FROM paid WHERE `from` = 'n1'), to => TABLE(FROM VALUES ('n2'), ('n3'), (NULL))",
+                        1,
+                        3,
+                        fromOne.and(toTwoOrThree)),
                 arguments("2, to => array('n2', 'n3')", 2, 2, toTwoOrThree),
                 arguments("2, 4, from => 'n1', to => array('n2', 'n3')", 2, 4, fromOne.and(toTwoOrThree)),
                 arguments("max_length => 5, to => array('n2', 'n3'), " + bounds, 1, 5, toTwoOrThree.and(bounded)));

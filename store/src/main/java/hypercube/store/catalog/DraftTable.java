@@ -1,11 +1,11 @@
 package hypercube.store.catalog;
 
-import hypercube.store.table.TableTraits;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.TableDraft;
 import hypercube.store.input.InputSchema;
 import hypercube.store.table.IcebergSchema;
+import hypercube.store.table.TableTraits;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;

@@ -77,7 +77,8 @@ record StoredView(String name, Map<String, String> properties, StructType schema
 
     static LogicalPlan analyse(TableName name, String query) {
         try {
-            LogicalPlan parsed = SparkSession.active().sessionState().sqlParser().parseQuery(query);
+            LogicalPlan parsed =
+                    SparkSession.active().sessionState().sqlParser().parseQuery(query);
             return analyse(TableTraits.Kind.VIEW, name, query, parsed);
         } catch (ParseException malformed) {
             throw ExceptionUtils.asRuntimeException(malformed);
@@ -108,22 +109,22 @@ record StoredView(String name, Map<String, String> properties, StructType schema
         }
     }
 
-        /** A DataFrame's temporary view has Spark look these tables up again, outside the stored view. */
-        static LogicalPlan inReadersNames(LogicalPlan plan) {
-            if (plan instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable table) {
-                var catalog = (VersionCatalog) relation.catalog().get();
-                var name = catalog.identifierOf(
-                        TableName.parse(table.name()), relation.identifier().get());
-                return relation.copy(
-                        table,
-                        relation.output(),
-                        relation.catalog(),
-                        Option.apply(name),
-                        relation.options(),
-                        relation.timeTravelSpec());
-            }
-            return plan.mapChildren(StoredView::inReadersNames);
+    /** A DataFrame's temporary view has Spark look these tables up again, outside the stored view. */
+    static LogicalPlan inReadersNames(LogicalPlan plan) {
+        if (plan instanceof DataSourceV2Relation relation && relation.table() instanceof SnapshotTable table) {
+            var catalog = (VersionCatalog) relation.catalog().get();
+            var name = catalog.identifierOf(
+                    TableName.parse(table.name()), relation.identifier().get());
+            return relation.copy(
+                    table,
+                    relation.output(),
+                    relation.catalog(),
+                    Option.apply(name),
+                    relation.options(),
+                    relation.timeTravelSpec());
         }
+        return plan.mapChildren(StoredView::inReadersNames);
+    }
 
     static Rule<LogicalPlan> expansion() {
         return new Expansion();

@@ -394,10 +394,11 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     }
 
     private Optional<StoredFunction> function(TableNames names, Identifier identifier) {
-        return names.resolve(identifier).flatMap(name -> names.find(name)
-                .filter(snapshot -> snapshot.rows() == 0)
-                .map(snapshot -> traitsOf(snapshot).function())
-                .map(definition -> new StoredFunction(name, definition)));
+        return names.resolve(identifier)
+                .flatMap(name -> names.find(name)
+                        .filter(snapshot -> snapshot.rows() == 0)
+                        .map(snapshot -> traitsOf(snapshot).function())
+                        .map(definition -> new StoredFunction(name, definition)));
     }
 
     private TableDraft draftOf(Identifier identifier) {

@@ -16,6 +16,7 @@ import hypercube.spark.logical.{
   BroadcastJoins,
   CubeJoin,
   FlattenedJoins,
+  GraphRounds,
   Materialized,
   OptimizerBarrier,
   SubplanCopy
@@ -143,6 +144,7 @@ private[bounds] final class OutputBound(
           .and(KeyDegrees.atMost(Unbounded, ofGenerator(generate, ofChild.largest)))
       case Materialized(_, shared) => byPosition(shared.definition)
       case loop: UnionLoop => all(limitOf(loop) + loop.limit.fold(0.0)(_ => loop.children.map(rows).sum))
+      case search: GraphRounds => all(search.mostRows(search.children.map(rows)))
       case step: UnionLoopRef => all(limitOf(step.loopId))
       case WithCTE(query, own) =>
         definitions ++= own.map(definition => definition.id -> definition.child)
@@ -266,6 +268,7 @@ private[bounds] final class OutputBound(
     case _: Join => plan.children.map(likely).max
     case Materialized(_, shared) => likely(shared.definition)
     case _: UnionLoopRef => 1
+    case search: GraphRounds => likely(search.children.head)
     case _
         if !plan.exists(step =>
           step.isInstanceOf[Join] || step.isInstanceOf[CubeJoin] || step.isInstanceOf[Materialized]) =>

@@ -17,6 +17,7 @@ import hypercube.spark.logical.{
   BroadcastJoins,
   CubeJoin,
   FlattenedJoins,
+  GraphRounds,
   JoinBlock,
   JoinMethod,
   JoinSource,
@@ -152,6 +153,9 @@ private[spark] final class ShuffleBound(
         val placed = if (place.isInARecursion) None else ofPlacedJoin(join, place)
         def fetchedAgain = ofProduct(join, inputs.map(sum), place) + ofNestedLoop(join, inputs.map(sum))
         inputs.flatten :+ placed.getOrElse(ofSparksJoin(join, place) + fetchedAgain)
+      case search: GraphRounds =>
+        val inputs = search.children.map(rows(_, place))
+        ofChildren :+ RowEstimate(search.mostMovedRows(inputs.map(_.most)), inputs.head.likely)
       case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
       case Materialized(_, shared) if isFirstReader(shared) =>
         ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
@@ -450,7 +454,7 @@ private[spark] object ShuffleBound {
 
     /** Where the operator's inputs stand. */
     def below(plan: LogicalPlan): Place = plan match {
-      case _: Join => copy(feedsAJoin = true)
+      case _: Join | _: GraphRounds => copy(feedsAJoin = true)
       case _: GlobalLimit | _: LocalLimit => copy(mayStopEarly = true)
       case _: Aggregate | _: Sort | _: Window | _: CubeJoin | _: Materialized => copy(mayStopEarly = false)
       case _ => this
@@ -496,13 +500,13 @@ private[spark] object ShuffleBound {
 
   private def isAJoin(plan: LogicalPlan): Boolean = plan match {
     case loop: UnionLoop => hasJoin(loop)
-    case _ => plan.isInstanceOf[Join] || plan.isInstanceOf[CubeJoin]
+    case _ => plan.isInstanceOf[Join] || plan.isInstanceOf[CubeJoin] || plan.isInstanceOf[GraphRounds]
   }
 
   def hasJoin(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case node => node }.exists {
     case Materialized(_, shared) => hasJoin(shared.optimised)
     case cached @ InMemoryRelation(_, cache, _) => hasJoin(cache.logicalPlan) && isUnfilled(cached)
-    case node => node.isInstanceOf[Join] || node.isInstanceOf[JoinBlock]
+    case node => node.isInstanceOf[Join] || node.isInstanceOf[JoinBlock] || node.isInstanceOf[GraphRounds]
   }
 
   /** Spark's own test takes a lock, which the thread that fills the cache holds while it waits for the cache's joins. */

@@ -1,0 +1,149 @@
+package hypercube.spark.graph
+
+import hypercube.spark.exec.{EngineExec, SameRowsRdd}
+import hypercube.spark.logical.Repeatability
+import hypercube.spark.query.{QueryOwner, QueryStatsRegistry}
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
+import hypercube.spark.runtime.scope.QueryScopes
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, UnsafeProjection, UnsafeRow}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.GenericArrayData
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.types.{StringType, StructType}
+
+/**
+ * Answers a [[GraphQuestion]]. Its rounds run when it is asked for its rows.
+ *
+ * @param columns of the transfers: payer, payee, and the time and the whole row if there are such
+ * @param mayVary whether a second reading of the transfers may give other rows
+ */
+private[graph] final case class GraphQuestionExec(
+    question: Question,
+    direction: Direction,
+    maxFanout: Option[Long],
+    columns: Seq[Option[Attribute]],
+    ends: Seq[Attribute],
+    mayVary: Boolean,
+    output: Seq[Attribute],
+    children: Seq[SparkPlan])
+    extends SparkPlan
+    with EngineExec {
+  override def producedAttributes: AttributeSet = outputSet
+
+  override protected def stringArgs: Iterator[Any] = Iterator(question, direction, maxFanout, columns.flatten, ends)
+
+  override protected def withNewChildrenInternal(others: IndexedSeq[SparkPlan]): SparkPlan = copy(children = others)
+
+  private def isText: Boolean = columns.head.get.dataType.isInstanceOf[StringType]
+
+  private def transferFields: Option[Int] = columns(3).map(_.dataType.asInstanceOf[StructType].size)
+
+  override protected def doExecute(): RDD[InternalRow] = QueryScopes.of(sparkContext).inQuery { scope =>
+    QueryOwner.awaitEstimate(session)
+    val rounds = new Rounds(QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)), scope)
+    val rows = question match {
+      case Question.Reach(length) => search(rounds, length, tracesPaths = false)
+      case Question.ShortestPaths(length) => search(rounds, length, tracesPaths = true)
+      case Question.Components => components(rounds)
+    }
+    val types = output.map(_.dataType).toArray
+    rows.mapPartitions(_.map(UnsafeProjection.create(types)))
+  }
+
+  private def search(rounds: Rounds, maxLength: Int, tracesPaths: Boolean): RDD[InternalRow] = {
+    val lists = ends.indices.map(list => rounds.gather(listed(list), isText, "accounts to start from, or to end at"))
+    val (starts, targets) = (sparkContext.broadcast(lists.head.accounts), sparkContext.broadcast(lists.lift(1)))
+    val transfers = laidOut(rounds, leastPartitions = ClusterModel.of(sparkContext).cores.min(lists.head.size))
+    val shape = packer(direction).shape.copy(hasFrom = tracesPaths)
+    val levels = new BreadthFirstSearch(rounds, transfers, shape, starts, targets, maxFanout).run(maxLength)
+    if (tracesPaths) {
+      val fields = transferFields
+      Trail.allIn(levels, targets, rounds).map(GraphQuestionExec.pathOf(_, fields))
+    } else
+      BreadthFirstSearch.together(levels).flatMap { level =>
+        level.found(targets.value).map { visit =>
+          val start = starts.value(level.visits.start(visit).toInt)
+          InternalRow(start, level.visits.to(visit), level.length, level.isHub.get(visit))
+        }
+      }
+  }
+
+  /** Without a limit on hubs, the transfers are merged where they lie. */
+  private def components(rounds: Rounds): RDD[InternalRow] = {
+    val text = isText
+    val (transfers, hubs) = maxFanout match {
+      case None => (packed(children.head.execute(), Direction.Forward, partitions = 1).values, new AccountIndex(text))
+      case Some(limit) =>
+        val all = laidOut(rounds, leastPartitions = 1)
+        val found = all.zipPartitions(all)((once, again) => Iterator(Fanouts.allHubs(once, again, text, limit)))
+        (all, rounds.gather(found, text, "hubs, so give a larger max_fanout"))
+    }
+    val shared: Broadcast[AccountIndex] = sparkContext.broadcast(hubs)
+    rounds.keep(Components.of(transfers, text, shared, rounds)).flatMap { links =>
+      Iterator.tabulate(links.size) { link =>
+        InternalRow(links.from(link), links.to(link), shared.value.find(links.from, link) >= 0)
+      }
+    }
+  }
+
+  /** The hops, stored by the account that they leave. */
+  private def laidOut(rounds: Rounds, leastPartitions: Int): RDD[Hops] = {
+    val rows = children.head.execute()
+    val partitions = rows.getNumPartitions.max(leastPartitions).max(1)
+    rounds.keep(rounds.shuffle(packed(rows, direction, partitions), partitions)(_.size))
+  }
+
+  private def packed(rows: RDD[InternalRow], way: Direction, partitions: Int): RDD[(Int, Hops)] = {
+    val own = packer(way)
+    val chunks = rows.mapPartitions(own.pack(_, partitions))
+    if (!mayVary) chunks
+    else SameRowsRdd.measured(chunks, DriverRuntime.of(sparkContext))(chunk => (chunk._2.size, chunk._2.digest))
+  }
+
+  private def packer(way: Direction): TransferPacker = {
+    val ordinals = columns.map(_.map(ordinalIn(children.head, _)))
+    val time = ordinals(2).zip(columns(2).map(_.dataType))
+    TransferPacker(isText, way, ordinals.head.get, ordinals(1).get, time, ordinals(3).zip(transferFields))
+  }
+
+  private def listed(list: Int): RDD[Accounts] = {
+    val (ordinal, text) = (ordinalIn(children(1 + list), ends(list)), isText)
+    children(1 + list).execute().mapPartitions { rows =>
+      Iterator.continually(new Accounts(text)).takeWhile(_ => rows.hasNext).tapEach { part =>
+        while (part.size < GraphQuestionExec.ListedAtOnce && rows.hasNext) part.add(rows.next(), ordinal)
+      }
+    }
+  }
+
+  private def ordinalIn(input: SparkPlan, column: Attribute): Int = input.output.indexWhere(_.exprId == column.exprId)
+}
+
+private[graph] object GraphQuestionExec extends SparkStrategy {
+  private val ListedAtOnce = 4096
+
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case asked: GraphQuestion =>
+      import asked._
+      val mayVary = !Repeatability.isRepeatable(children.head) || Repeatability.runsUsersCode(children.head)
+      val columns = Seq(Some(src), Some(dst), time, transfer)
+      Seq(
+        new GraphQuestionExec(question, direction, maxFanout, columns, ends, mayVary, output, children.map(planLater)))
+    case _ => Nil
+  }
+
+  private def pathOf(trail: Trail, transferFields: Option[Int]): InternalRow = {
+    val length = trail.accounts.size - 1
+    val hops = transferFields.map { fields =>
+      new GenericArrayData(Array.tabulate[Any](length) { hop =>
+        val (row, bytes) = (new UnsafeRow(fields), trail.transfers(length - 1 - hop))
+        row.pointTo(bytes, bytes.length)
+        row
+      })
+    }
+    val accounts = new GenericArrayData(Array.tabulate[Any](length + 1)(place => trail.accounts(length - place)))
+    InternalRow.fromSeq(Seq[Any](length, accounts, trail.endsAtHub) ++ hops)
+  }
+}

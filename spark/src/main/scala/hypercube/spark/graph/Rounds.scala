@@ -1,0 +1,52 @@
+package hypercube.spark.graph
+
+import scala.reflect.ClassTag
+
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.spark.ledger.ChargedRdd
+import hypercube.spark.query.QueryStats
+import hypercube.spark.runtime.scope.QueryScope
+import org.apache.spark.HashPartitioner
+import org.apache.spark.rdd.RDD
+import org.apache.spark.storage.StorageLevel
+
+/**
+ * The shuffles and the stored rows of one question, charged to its query. Whatever is lost, Spark computes again from the
+ * round before. So nothing that is kept may depend on the order in which rows arrive.
+ */
+private[graph] final class Rounds(stats: QueryStats, scope: QueryScope) {
+
+  /** @param sent each under the number of its partition */
+  def shuffle[T: ClassTag](sent: RDD[(Int, T)], partitions: Int)(rowsIn: T => Int): RDD[T] = {
+    stats.beganRound()
+    val limited = ChargedRdd.of(stats.ledger, sent, copies = 1)(pair => rowsIn(pair._2))
+    ChargedRdd.fetched(stats.ledger, limited.partitionBy(new HashPartitioner(partitions)).values, stats.graphRows)(
+      rowsIn)
+  }
+
+  def keep[T](rows: RDD[T]): RDD[T] = {
+    scope.onDiscard(() => rows.unpersist())
+    rows.persist(StorageLevel.MEMORY_AND_DISK)
+  }
+
+  /**
+   * Gathers the distinct accounts of a list on the driver.
+   *
+   * @param what names the list to its user
+   */
+  def gather(parts: RDD[Accounts], isText: Boolean, what: String): AccountIndex = {
+    val distinct = parts.mapPartitions(own => Iterator(Rounds.distinct(own, isText, what).accounts)).collect()
+    stats.ledger.moved(distinct.map(_.size.toLong).sum)
+    Rounds.distinct(distinct.iterator, isText, what)
+  }
+}
+
+private[graph] object Rounds {
+  val MostListed: Int = 1000000
+
+  private def distinct(parts: Iterator[Accounts], isText: Boolean, what: String): AccountIndex =
+    parts.foldLeft(new AccountIndex(isText)) { (index, part) =>
+      if (index.addAll(part).size <= MostListed) index
+      else throw new CodedException(ErrorCode.BAD_SQL, f"A search of the graph can have at most $MostListed%,d $what.")
+    }
+}
