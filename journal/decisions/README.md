@@ -26,6 +26,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [One round for many queries](families.md). **Superseded** by [Reduce, then join](reduce-then-join.md)
 - [The fixed costs of a night](fixed-costs.md)
 - [A night over tables that others keep](foreign-tables.md)
+- [Questions about the graph](graph-questions.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
@@ -76,6 +77,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [A budget for each key's searches](search-budget.md)
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
 - [The work that was set aside](set-aside.md). **Superseded** by [One scheduler](one-scheduler.md)
+- [Stored functions, expanded in place](stored-functions.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)
