@@ -41,6 +41,8 @@ private[graph] object Components {
     Growth.watched { growth =>
       for (chunk <- chunks) {
         for (hop <- 0 until chunk.size) {
+          index.warm(chunk.from, hop, null)
+          index.warm(chunk.to, hop, null)
           val one = rootOf(chunk.from, hop)
           if (hubs.size == 0 || hubs.find(chunk.from, hop) < 0 && hubs.find(chunk.to, hop) < 0) {
             val other = rootOf(chunk.to, hop)

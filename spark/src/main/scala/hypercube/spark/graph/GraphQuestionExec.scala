@@ -1,6 +1,7 @@
 package hypercube.spark.graph
 
 import hypercube.spark.exec.{EngineExec, SameRowsRdd}
+import hypercube.spark.layout.reduction.SurvivorScan
 import hypercube.spark.logical.Repeatability
 import hypercube.spark.query.{QueryOwner, QueryStatsRegistry}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
@@ -19,6 +20,7 @@ import org.apache.spark.sql.types.{StringType, StructType}
  *
  * @param columns of the transfers: payer, payee, and the time and the whole row if there are such
  * @param mayVary whether a second reading of the transfers may give other rows
+ * @param isScan whether reading them moves no row
  */
 private[graph] final case class GraphQuestionExec(
     question: Question,
@@ -27,6 +29,7 @@ private[graph] final case class GraphQuestionExec(
     columns: Seq[Option[Attribute]],
     ends: Seq[Attribute],
     mayVary: Boolean,
+    isScan: Boolean,
     output: Seq[Attribute],
     children: Seq[SparkPlan])
     extends SparkPlan
@@ -75,7 +78,10 @@ private[graph] final case class GraphQuestionExec(
   private def components(rounds: Rounds): RDD[InternalRow] = {
     val text = isText
     val (transfers, hubs) = maxFanout match {
-      case None => (packed(children.head.execute(), Direction.Forward, partitions = 1).values, new AccountIndex(text))
+      case None =>
+        val rows = children.head.execute()
+        val chunks = packed(rows, Direction.Forward, partitions = 1).values
+        (if (isScan) chunks.coalesce(tasksFor(rows)) else chunks, new AccountIndex(text))
       case Some(limit) =>
         val all = laidOut(rounds, leastPartitions = 1)
         val found = all.zipPartitions(all)((once, again) => Iterator(Fanouts.allHubs(once, again, text, limit)))
@@ -92,8 +98,14 @@ private[graph] final case class GraphQuestionExec(
   /** The hops, stored by the account that they leave. */
   private def laidOut(rounds: Rounds, leastPartitions: Int): RDD[Hops] = {
     val rows = children.head.execute()
-    val partitions = rows.getNumPartitions.max(leastPartitions).max(1)
+    val partitions = tasksFor(rows).max(leastPartitions)
     rounds.keep(rounds.shuffle(packed(rows, direction, partitions), partitions)(_.size))
+  }
+
+  /** Each task keeps a table of the accounts that it meets, so a few large ones do less work than many small ones. */
+  private def tasksFor(rows: RDD[InternalRow]): Int = {
+    val splits = rows.getNumPartitions
+    splits.min(ClusterModel.of(sparkContext).cores).max(splits / GraphQuestionExec.MostSplitsPerTask).max(1)
   }
 
   private def packed(rows: RDD[InternalRow], way: Direction, partitions: Int): RDD[(Int, Hops)] = {
@@ -123,14 +135,25 @@ private[graph] final case class GraphQuestionExec(
 
 private[graph] object GraphQuestionExec extends SparkStrategy {
   private val ListedAtOnce = 4096
+  private val MostSplitsPerTask = 8
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case asked: GraphQuestion =>
       import asked._
       val mayVary = !Repeatability.isRepeatable(children.head) || Repeatability.runsUsersCode(children.head)
+      val isScan = Repeatability.isPlain(children.head) && !children.head.exists(_.isInstanceOf[SurvivorScan])
       val columns = Seq(Some(src), Some(dst), time, transfer)
       Seq(
-        new GraphQuestionExec(question, direction, maxFanout, columns, ends, mayVary, output, children.map(planLater)))
+        new GraphQuestionExec(
+          question,
+          direction,
+          maxFanout,
+          columns,
+          ends,
+          mayVary,
+          isScan,
+          output,
+          children.map(planLater)))
     case _ => Nil
   }
 

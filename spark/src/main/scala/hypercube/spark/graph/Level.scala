@@ -38,6 +38,7 @@ private[graph] final class Level(val length: Int, val visits: Hops, until: Words
         hop = 0
       }
       while (hop < chunk.size && !outbox.hasFullChunk) {
+        accounts.warm(chunk.from, hop, null)
         val account = accounts.find(chunk.from, hop)
         var visit = if (account < 0) -1 else last(account).toInt
         while (visit >= 0) {
@@ -83,6 +84,7 @@ private[graph] object Level {
       for (chunk <- arriving) {
         var hop = 0
         while (hop < chunk.size) {
+          pairs.warm(chunk.to, hop, chunk.start)
           val pair = pairs.numberOf(chunk.to, hop, chunk.start(hop))
           if (pair == best.size || mayDiffer && chunk.isBefore(hop, candidates, best(pair).toInt)) {
             if (pair == best.size) best.add(0)
