@@ -120,6 +120,15 @@ def test_a_function_has_its_owners_names_and_its_callers_rights(ada, ben, admin)
     refused(ben, call, "UNRESOLVED_ROUTINE")
 
 
+def test_a_swept_query_passes_the_same_guards(ben, admin):
+    sweep = "SWEEP (VALUES (1), (2) AS p(n)) "
+    assert values(ben, sweep + "SELECT count(*) AS c FROM edges WHERE src = :n") == [1, 2]
+    piped = sweep + "SELECT TRANSFORM (src) USING 'id' FROM edges WHERE src = :n"
+    refused(ben, piped, "FORBIDDEN")
+    with pytest.raises(Exception, match="FORBIDDEN"):
+        admin.sql("CALL run(:sql, analyst => 'ben')", {"sql": piped})
+
+
 def test_an_analyst_cannot_take_an_operators_key(ada, admin):
     assert not ada.sql("CALL change('DELETE FROM watch WHERE id = 0', key => 'tuesday')").first().repeated
     assert admin.sql("CALL loaded('tuesday')").first().version is None

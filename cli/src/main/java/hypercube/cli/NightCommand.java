@@ -8,6 +8,7 @@ import hypercube.cli.night.BatchExplanation;
 import hypercube.cli.night.BatchQuery;
 import hypercube.cli.night.NightClient;
 import hypercube.cli.night.NightPlace;
+import hypercube.cli.night.SweepFile;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.night.BatchOptions;
@@ -22,6 +23,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -82,6 +84,13 @@ final class NightCommand extends ClientCommand {
 
     @Option(names = "--format", description = "Write the results as parquet (the default) or csv.")
     ResultFormat format = ResultFormat.PARQUET;
+
+    @Option(
+            names = "--sweep",
+            paramLabel = "FILE.csv",
+            description =
+                    "Run each query for each row of parameters in this file, whose header names them. A query's one result has them as its first columns.")
+    Path sweep;
 
     @Mixin
     QueryOptions options;
@@ -157,8 +166,9 @@ final class NightCommand extends ClientCommand {
     }
 
     private List<BatchQuery> queries() throws IOException {
+        UnaryOperator<String> swept = sweep == null ? UnaryOperator.identity() : SweepFile.read(sweep);
         return BatchQuery.allIn(batch).stream()
-                .map(query -> query.askedAs(options::asked))
+                .map(query -> query.askedAs(sql -> swept.apply(options.asked(sql))))
                 .toList();
     }
 

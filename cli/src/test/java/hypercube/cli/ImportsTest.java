@@ -28,11 +28,12 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class ImportsTest {
     /** The packages of spark/ and core/, from the top down. Shims are our files in Spark's own packages. */
-    private static final List<String> ORDER = List.of(("spark spark.fixes spark.limits spark.since spark.graph"
-                    + " spark.rings spark.functions spark.foreign spark.query spark.planner spark.exec spark.layout spark.ledger spark.logical"
-                    + " spark.runtime shims core.schedule core.plan core.reduce core.vector core.layout core.shuffle"
-                    + " core.join core.route core.stats core.report core.exchange core.tile core.query core.files core.error")
-            .split(" "));
+    private static final List<String> ORDER =
+            List.of(("spark spark.sweep spark.fixes spark.limits spark.since spark.graph"
+                            + " spark.rings spark.functions spark.foreign spark.query spark.planner spark.exec spark.layout spark.ledger spark.logical"
+                            + " spark.runtime shims core.schedule core.plan core.reduce core.vector core.layout core.shuffle"
+                            + " core.join core.route core.stats core.report core.exchange core.tile core.query core.files core.error")
+                    .split(" "));
 
     private static JavaClasses ours;
 

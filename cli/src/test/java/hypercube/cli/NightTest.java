@@ -105,6 +105,26 @@ class NightTest {
     }
 
     @Test
+    void aSweepGivesOneResultWithItsParametersAsColumns() throws Exception {
+        terminal.json("load", "edges=edges");
+        terminal.write(
+                "scenarios/few.sql",
+                "SELECT count(*) AS found FROM range(9) WHERE id < :most + :extra AND :word <> ''");
+        terminal.write("values.csv", "\uFEFFmost,word,day\r\n2,\"it's, ${x}\",2026-01-02\r\n4,007,\r\n");
+        terminal.json("night", "scenarios", "--name", "swept", "--sweep", "values.csv", "--param", "extra=1");
+        String rows = terminal.run("query", "SELECT concat_ws('/', *) AS line FROM results('few')")
+                .with(0)
+                .out();
+        assertTrue(rows.contains("2/it's, ${x}/2026-01-02/3") && rows.contains("4/007/5"), rows);
+
+        terminal.write("values.csv", "most,word\n2\n");
+        var refused = terminal.run("night", "scenarios", "--out", "never", "--sweep", "values.csv")
+                .with(2);
+        assertTrue(refused.err().contains("row 1 has 1 values"), refused.err());
+        assertFalse(terminal.has("never"));
+    }
+
+    @Test
     void aNightRecordsWhatItsLayoutAndItsGatewayCost() throws Exception {
         terminal.json("load", "edges=edges");
         terminal.write("rings/ring.sql", Files.readString(terminal.folder().resolve("batch/analyst-1/7.sql")));

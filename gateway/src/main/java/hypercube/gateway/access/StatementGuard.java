@@ -20,7 +20,7 @@ public final class StatementGuard {
             LocalRelation Offset OneRowRelation PipeOperator Pivot Project RepartitionByExpression ResolvedInlineTable
             Sample Sort SubqueryAlias Union Unpivot UnresolvedHaving UnresolvedHint UnresolvedInlineTable
             UnresolvedRelation UnresolvedSubqueryColumnAliases UnresolvedTVFAliases UnresolvedTableValuedFunction
-            UnresolvedWith WithWindowDefinition NameParameterizedQuery Since
+            UnresolvedWith WithWindowDefinition NameParameterizedQuery Since Sweep
 
             Call UnresolvedProcedure ExplainCommand DescribeColumn DescribeFunction DescribeQueryCommand
             DescribeRelation DescribeProcedureCommand ShowColumns ShowFunctions ShowNamespacesCommand

@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import hypercube.spark.sweep.Sweep;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.classic.SparkSession;
@@ -13,6 +14,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
         extensions.injectHintResolutionRule(session -> new ProcedureNameRule());
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
+        extensions.injectResolutionRule(session -> new Sweep.Expand());
         VariantGuard.install(extensions);
         ResultFunctions.install(extensions, session -> {});
         SessionCatalogGuard.refuseAllButViews(extensions);

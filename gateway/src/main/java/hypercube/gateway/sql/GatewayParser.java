@@ -6,11 +6,13 @@ import hypercube.gateway.access.User;
 import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.fixes.PastedParameter;
+import hypercube.spark.sweep.Sweep;
 import hypercube.store.catalog.VersionCatalog;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.FailableFunction;
 import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.TableIdentifier;
@@ -37,7 +39,7 @@ import scala.collection.immutable.Seq;
 
 /**
  * Spark's own parser, with what it makes checked on its way out, {@code EXPLAIN ANALYZE} and changes to the store
- * as calls, and a {@link SinceClause}.
+ * as calls, a {@link SinceClause} and a {@link SweepClause}.
  */
 record GatewayParser(SparkSession session, ParserInterface spark) implements ParserInterface {
     static final Pattern EXPLAIN_ANALYZE = Pattern.compile("(?i)\\s*+EXPLAIN\\s++ANALYZE\\s");
@@ -61,6 +63,10 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             return explainAnalyze(sql.substring(explain.end()));
         }
         Map<String, Expression> parameters = SessionParameters.of(session, sql);
+        Optional<SweepClause> sweep = SweepClause.in(sql);
+        if (sweep.isPresent()) {
+            return swept(sweep.get(), parameters);
+        }
         if (parameters.isEmpty()) {
             return plain(sql);
         }
@@ -77,6 +83,12 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             return parsePlan(sql);
         }
         if (context instanceof NamedParameterContext named) {
+            Optional<SweepClause> sweep = SweepClause.in(sql);
+            if (sweep.isPresent()) {
+                return named.params().isEmpty()
+                        ? parsePlan(sql)
+                        : swept(sweep.get(), ((NamedParameterContext) pasted(named)).params());
+            }
             if (named.params().isEmpty()
                     && (SqlLexer.afterComments(EXPLAIN_ANALYZE, sql).lookingAt()
                             || SessionParameters.of(session, sql).nonEmpty())) {
@@ -139,6 +151,21 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     @Override
     public DataType parseDataType(String sql) throws ParseException {
         return limited().parseDataType(sql);
+    }
+
+    /** @param others the parameters that are not swept, ready to be pasted */
+    private LogicalPlan swept(SweepClause sweep, Map<String, Expression> others) throws ParseException {
+        LogicalPlan values = parseQuery(sweep.values());
+        return session.withActive(() -> Sweep.of(values, row -> {
+            var all = new NamedParameterContext(Map.from(others.toList().appendedAll(row.toList())));
+            try {
+                LogicalPlan query = statement(sweep.query(), text -> limited().parsePlan(substituted(text, all)));
+                PlanningGuard.requireQuery(query);
+                return query;
+            } catch (ParseException malformed) {
+                throw ExceptionUtils.asRuntimeException(malformed);
+            }
+        }));
     }
 
     private String withVariables(String sql) {

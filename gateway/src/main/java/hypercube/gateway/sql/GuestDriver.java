@@ -7,6 +7,7 @@ import hypercube.gateway.query.ServerContext;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.foreign.ForeignTablesExtension;
+import hypercube.spark.sweep.Sweep;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
 import java.lang.ref.WeakReference;
@@ -32,6 +33,7 @@ public final class GuestDriver {
         new ForeignTablesExtension().apply(extensions);
         new HypercubeExtension().apply(extensions);
         new SparkFixesExtension().apply(extensions);
+        extensions.injectResolutionRule(session -> new Sweep.Expand());
         VariantGuard.install(extensions);
         ResultFunctions.install(extensions, GuestDriver::serve);
         extensions.injectParser((session, parser) -> new GuestParser((SparkSession) session, parser));

@@ -89,6 +89,7 @@ record GuestParser(SparkSession session, ParserInterface host) implements Parser
         return call.lookingAt()
                 ? GatewayCatalog.PROCEDURES.containsKey(call.group(1).toLowerCase(Locale.ROOT))
                 : SqlLexer.afterComments(GatewayParser.EXPLAIN_ANALYZE, sql).lookingAt()
+                        || SweepClause.in(sql).isPresent()
                         || SessionParameters.of(session, sql).nonEmpty();
     }
 

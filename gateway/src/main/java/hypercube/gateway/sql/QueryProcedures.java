@@ -124,7 +124,9 @@ final class QueryProcedures {
                 run -> run.onOneVersion(() -> {
                     Dataset<Row> query = analyse(call);
                     run.query().note("columns", List.of(query.columns()));
-                    SinceClause.in(call.text("sql"))
+                    SinceClause.in(SweepClause.in(call.text("sql"))
+                                    .map(SweepClause::query)
+                                    .orElse(call.text("sql")))
                             .ifPresent(since -> run.query().note("since", since.version()));
                     List<String> notes = ReplacedTables.notesOn(query);
                     if (!notes.isEmpty()) {

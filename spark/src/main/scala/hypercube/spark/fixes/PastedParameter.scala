@@ -25,7 +25,7 @@ object PastedParameter {
   /** A text that [[TextParameters]] converts where it meets a number. */
   def untyped(text: String): Literal = new PastedParameter(Literal(text), TextParameters.Mark)
 
-  private def of(value: Expression): Expression = value match {
+  def of(value: Expression): Expression = value match {
     case literal: Literal => new PastedParameter(literal, "")
     case other => other
   }
