@@ -1,5 +1,7 @@
 package hypercube.spark.graph
 
+import java.util.Arrays
+
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
 
@@ -27,40 +29,76 @@ private[graph] object Components {
   }
 
   private def forestOf(chunks: Iterator[Hops], isText: Boolean, hubs: AccountIndex): Iterator[Hops] = {
-    val (index, parents) = (new AccountIndex(isText), new Words)
-    val accounts = index.accounts
-    def rootOf(column: Accounts, row: Int): Int = {
-      var account = index.numberOf(column, row)
-      if (account == parents.size) parents.add(account.toLong)
-      while (parents(account) != account) {
-        parents(account) = parents(parents(account).toInt)
-        account = parents(account).toInt
-      }
-      account
-    }
+    val forest = new Forest(isText)
     Growth.watched { growth =>
       for (chunk <- chunks) {
-        for (hop <- 0 until chunk.size) {
-          index.warm(chunk.from, hop, null)
-          index.warm(chunk.to, hop, null)
-          val one = rootOf(chunk.from, hop)
-          if (hubs.size == 0 || hubs.find(chunk.from, hop) < 0 && hubs.find(chunk.to, hop) < 0) {
-            val other = rootOf(chunk.to, hop)
-            if (one != other)
-              if (accounts.compare(one, accounts, other) < 0) parents(other) = one.toLong
-              else parents(one) = other.toLong
-          }
-        }
-        growth.reached(index.heapBytes + parents.heapBytes)
+        forest.add(chunk, hubs)
+        growth.reached(forest.heapBytes)
       }
     }
-    (0 until index.size).grouped(ChunkLinks).map { part =>
-      val links = new Hops(Hops.Shape(isText, hasFrom = true, hasTime = false, hasRow = false))
-      for (account <- part) {
-        links.from.add(accounts, account)
-        links.to.add(accounts, rootOf(accounts, account))
+    forest.links
+  }
+
+  /** Disjoint sets of accounts. A set's root is the account that came first, which keeps the trees low and their tops in the cache. */
+  private final class Forest(isText: Boolean) {
+    private val index = new AccountIndex(isText)
+    private var parents = Array.emptyIntArray
+
+    def heapBytes: Long = index.heapBytes + 4L * parents.length
+
+    /** Numbers the whole chunk first, so that neither loop waits for the other's reads. */
+    def add(chunk: Hops, hubs: AccountIndex): Unit = {
+      val known = index.size
+      val (from, to) = (numbersOf(chunk.from), numbersOf(chunk.to))
+      if (index.size > parents.length) parents = Arrays.copyOf(parents, Growth.toHold(index.size.toLong))
+      for (account <- known until index.size) parents(account) = account
+      var hop = 0
+      while (hop < from.length) {
+        if (parents(from(hop)) != parents(to(hop)) && !hasHub(chunk, hop, hubs)) {
+          val one = rootOf(from(hop))
+          val other = rootOf(to(hop))
+          parents(math.max(one, other)) = math.min(one, other)
+        }
+        hop += 1
       }
-      links.trimmed
+    }
+
+    def links: Iterator[Hops] = {
+      val accounts = index.accounts
+      val least = Array.range(0, index.size)
+      for (account <- 0 until index.size)
+        if (accounts.compare(account, accounts, least(rootOf(account))) < 0) least(rootOf(account)) = account
+      Iterator.range(0, index.size, ChunkLinks).map { first =>
+        val chunk = new Hops(Hops.Shape(isText, hasFrom = true, hasTime = false, hasRow = false))
+        for (account <- first until math.min(index.size, first + ChunkLinks)) {
+          chunk.from.add(accounts, account)
+          chunk.to.add(accounts, least(rootOf(account)))
+        }
+        chunk.trimmed
+      }
+    }
+
+    private def hasHub(chunk: Hops, hop: Int, hubs: AccountIndex): Boolean =
+      hubs.size > 0 && (hubs.find(chunk.from, hop) >= 0 || hubs.find(chunk.to, hop) >= 0)
+
+    private def numbersOf(column: Accounts): Array[Int] = {
+      val numbers = new Array[Int](column.size)
+      var row = 0
+      while (row < numbers.length) {
+        index.warm(column, row, null)
+        numbers(row) = index.numberOf(column, row)
+        row += 1
+      }
+      numbers
+    }
+
+    private def rootOf(start: Int): Int = {
+      var account = start
+      while (parents(account) != account) {
+        parents(account) = parents(parents(account))
+        account = parents(account)
+      }
+      account
     }
   }
 }
