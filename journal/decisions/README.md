@@ -78,6 +78,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The semi-join's loops, and the bytes of its masks](semi-join-kernel.md)
 - [The work that was set aside](set-aside.md). **Superseded** by [One scheduler](one-scheduler.md)
 - [Stored functions, expanded in place](stored-functions.md)
+- [A sweep is one lateral join](sweeps.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)
