@@ -26,8 +26,8 @@ private[spark] object LayoutDesigner {
   /** A shard's bitmap then fits a core's cache. */
   private val LargestShardRows = 1500000L
 
-  /** Tables may grow so far before all of them are cut into more shards. */
-  private val MostShardGrowth = 1.25
+  /** Tables and keys may grow so far beyond their limits before all tables are laid out in other shards. */
+  private val MostGrowth = 1.25
 
   /** Fewer rows are not worth a thread of their own. */
   private val SmallestShardRows = 50000L
@@ -124,12 +124,12 @@ private[spark] object LayoutDesigner {
         val planned = ClusterModel.planned(session).holding(tables.map(_.rows).max)
         val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster, planned.executorLoad)).max)
         val specs = java.util.List.copyOf(tables.map(_.spec).asJava)
-        val best = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf))
+        def best(slack: Double) = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf, slack))
         val isContinued = known.exists(_.isDefined) || unknown.exists(_.isRight)
         val spec = earlier
           .map(_.spec)
-          .filter(own => isContinued && conf.shards.forall(_ == own.shards) && suits(own, best))
-          .fold(best)(_.withTables(specs))
+          .filter(own => isContinued && conf.shards.forall(_ == own.shards) && suits(own, best(MostGrowth)))
+          .fold(best(1))(_.withTables(specs))
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
         LayoutDefinition(
           spec,
@@ -147,7 +147,7 @@ private[spark] object LayoutDesigner {
 
   /** Whether an earlier layout's shards are near enough to the best, and spread every key that is now heavy. */
   private def suits(earlier: LayoutSpec, best: LayoutSpec): Boolean =
-    best.shards <= MostShardGrowth * earlier.shards && earlier.shards <= 2 * best.shards &&
+    best.shards <= MostGrowth * earlier.shards && earlier.shards <= 2 * best.shards &&
       best.heavyKeys.forall(earlier.heavyIndex(_) >= 0)
 
   /** It drops the one that frees most bytes for each query that joins on its key. */
@@ -306,19 +306,20 @@ private[spark] object LayoutDesigner {
   private def shardRows(table: LaidOutTable, cluster: ClusterSize): Long =
     (cluster.shardBytes / table.census.rowBytes).toLong.min(LargestShardRows).max(1)
 
-  /** Those that would unbalance the executors, or make a shard too large to build. */
+  /** Those that would unbalance the executors, or make a shard too large to build, even if they were so many times smaller. */
   private def heavyKeys(
       tables: Seq[LaidOutTable],
       cluster: ClusterSize,
       planned: ClusterModel,
-      conf: HypercubeConf): Array[Long] = {
+      conf: HypercubeConf,
+      slack: Double): Array[Long] = {
     val executorRows = (tables.map(_.rows).max * planned.executorLoad).toLong / cluster.executors
     val weighed = for {
       table <- tables
       ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size
-      rows = bytes / table.census.rowBytes
+      rows = bytes / slack / table.census.rowBytes
       limit = conf.magnify.rowLimit((executorRows / 4).min(4 * shardRows(table, cluster)).max(SmallestShardRows))
-      if bytes > cluster.shardBytes || rows > (if (conf.features.eager) (table.rows / 8).max(2) else limit)
+      if bytes / slack > cluster.shardBytes || rows > (if (conf.features.eager) (table.rows / 8).max(2) else limit)
     } yield key -> bytes
     weighed
       .sortBy { case (key, bytes) => (-bytes, key) }
