@@ -58,6 +58,12 @@ class KeySeekTest {
                 "SELECT * FROM t WHERE src IN (7, -5, 8, 8, NULL, 4000)",
                 "SELECT * FROM t WHERE dst IN (-9, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, NULL)",
                 "SELECT * FROM t WHERE src = 5 OR src = 900",
+                "SELECT * FROM t WHERE src = 42 OR dst = 42",
+                "SELECT id FROM t WHERE src = 42 OR dst = 1746 OR payer = 'GB142'",
+                "SELECT id FROM t WHERE (src = 7 OR dst IN (1343, 7, NULL) OR src = 0) AND id % 2 = 1",
+                "SELECT * FROM t WHERE src = 5 AND id < 9000 OR dst = 1265",
+                "SELECT payer, count(*) FROM t WHERE src = 42 OR dst = 42 GROUP BY payer",
+                "SELECT a.id, b.id FROM (SELECT * FROM t WHERE src = 42 OR dst = 42) a LEFT JOIN t b ON a.dst = b.src",
                 "SELECT * FROM t WHERE payer = 'GB17'",
                 "SELECT * FROM t WHERE payer IN ('GB1', 'GB2', '', NULL)",
                 "SELECT * FROM pairs WHERE bank IN (3, 4) AND name = 'n9'",
@@ -88,7 +94,7 @@ class KeySeekTest {
     @ValueSource(
             strings = {
                 "SELECT * FROM t WHERE id = 42",
-                "SELECT * FROM t WHERE src = 42 OR dst = 42",
+                "SELECT * FROM t WHERE src = 42 OR id = 42",
                 "SELECT * FROM t WHERE src NOT IN (7, 42) AND id < 50",
                 "SELECT * FROM t WHERE src <=> NULL",
                 "SELECT * FROM t WHERE payer COLLATE UTF8_LCASE = 'gb17'",

@@ -25,11 +25,11 @@ private[spark] object KeySeeks {
   def existIn(plan: LogicalPlan, layout: ClusterLayout): Boolean = plan.exists {
     case Filter(condition, scan: LeafNode) =>
       TableSnapshot.of(scan).filter(table => scan.output.forall(table.ordinalOf(_).isDefined)).exists { table =>
-        val own = layout.definition.indexOf(table).map(layout.definition.tables(_).copies)
         lazy val read = TableRead.of(table, scan.output, FlattenedJoins.conjuncts(condition))
-        own.orElse(layout.appends.to(table).map(_.laidOut)).exists { copies =>
+        layout.appends.copiesOf(table).exists { copies =>
           condition.deterministic && condition.references.subsetOf(scan.outputSet) &&
-          copies.serves(read) && of(read, copies).isDefined
+          copies.serves(read) &&
+          (of(read, copies).isDefined || AlternativeSeeks.of(table, scan.output, condition, copies).nonEmpty)
         }
       }
     case _ => false

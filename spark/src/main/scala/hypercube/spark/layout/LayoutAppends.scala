@@ -31,6 +31,10 @@ private[layout] final class LayoutAppends(layout: ClusterLayout) {
       known.get(table.id, () => find.toJava).toScala
     }
 
+  /** What the layout has of this table, or of an earlier version that has only grown. */
+  def copiesOf(table: TableSnapshot): Option[TableCopies] =
+    layout.definition.indexOf(table).map(layout.definition.tables(_).copies).orElse(to(table).map(_.laidOut))
+
   /** The same wish, put to the earlier version of the table that the layout has. */
   def inLaidOutTerms(wanted: TableCopies): TableCopies =
     to(wanted.table).fold(wanted)(appended => wanted.copy(table = appended.laidOut.table))

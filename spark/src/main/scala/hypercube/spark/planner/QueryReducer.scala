@@ -11,6 +11,7 @@ import scala.util.control.NonFatal
 
 import hypercube.core.reduce._
 import hypercube.spark.layout.{
+  AlternativeSeeks,
   AppendedRows,
   BrokenBuildingException,
   ClusterLayout,
@@ -79,11 +80,13 @@ private[spark] final class QueryReducer(
   /** The reduced plan, or a note on why there is none if that may surprise. */
   private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
-      layout <- layoutFor(opened).filterOrElse(found => mayHelp(graph, found) || hasGrown(graph, found), None)
+      layout <- layoutFor(opened).filterOrElse(
+        found => mayHelp(graph, found) || hasGrown(graph, found) || (AlternativeSeeks.split(opened, found) ne opened),
+        None)
       folded =
         if (listener.canTellEstimate) new ScalarSubqueries(session, scope, listener).foldedInto(opened) else opened
       reduced <- Using.resource(layout.use(hasPriority)) { _ =>
-        val (split, appended) = layout.appends.split(session, folded)
+        val (split, appended) = layout.appends.split(session, AlternativeSeeks.split(folded, layout))
         reduce(split, appended, layout, QueryReducer.Tries, isRepeat = false)
       }
     } yield reduced
