@@ -7,14 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.layout.LayoutBuilder;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.spark.layout.LayoutGeneration;
+import hypercube.spark.layout.StandingLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,12 +29,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A lost executor costs its own shards, and one that comes gets shards while queries go on. */
+/** A lost executor costs its own shards, also beside merged ones, and one that comes gets shards while queries go on. */
 @Tag("slow")
 @Timeout(300)
 class MendedLayoutTest {
     private static final int EXECUTORS = 4;
     private static final int SHARDS = 12;
+    private static final int DAYS = 10;
     private static final List<String> KIN = IntStream.range(0, 4)
             .mapToObj(least -> "SELECT a.id, b.id, c.payee " + Hops.RING + " WHERE b.day >= " + least)
             .toList();
@@ -108,13 +115,112 @@ class MendedLayoutTest {
         assertTrue(mended.report().layoutRows() < 0.85 * whole, mended.report().layoutRows() + " of " + whole);
     }
 
+    @Test
+    void aShardThatIsLostAfterAMergeIsBuiltFromTheFilesBesideTheMergedOnes() throws Exception {
+        var scan = disarmed(Tripwire.Effect.CRASH);
+        long whole = night(spark, 0, scan).report().layoutRows();
+        SparkSession next = spark.newSession();
+        assertEquals(whole / DAYS, night(next, 1, scan).report().layoutRows());
+        var digests = BatchLayouts.of(next).ready().get().shardDigests();
+
+        assertTrue(executors.kill(Collections.min(executors.ids())));
+        long moved = answer(next, KIN.get(1)).report().layoutRows();
+        assertTrue(moved > 0 && moved < 0.3 * whole, moved + " rows were moved");
+        assertEquals(digests, BatchLayouts.of(next).ready().get().shardDigests());
+    }
+
+    @Test
+    void aLossDuringAMergeCostsOneBuildingAndWhatTheMergeWasToMove() throws Exception {
+        var scan = disarmed(Tripwire.Effect.CRASH);
+        long whole = night(spark, 0, scan).report().layoutRows();
+
+        scan.reset();
+        assertEquals(
+                whole + whole / DAYS,
+                night(spark.newSession(), 1, scan).report().layoutRows());
+        assertTrue(scan.wasReached());
+        assertEquals(1, answer(KIN.get(1)).reducedBlocks(), "the earlier version is still served");
+    }
+
+    @Test
+    void aMergeInTheBackgroundCanBeStoppedAndOutlivesALoss() throws Exception {
+        var scan = disarmed(Tripwire.Effect.WAIT);
+        scan.release();
+        night(spark, 0, scan);
+        var earlier = generation();
+        var design = StandingLayout.designOf(classic(spark), table -> Optional.of("hops"))
+                .orElseThrow();
+        SparkSession day = spark.newSession();
+        var relation = Optional.of(defineDays(day, 1, scan).queryExecution().analyzed());
+        var later = new StandingLayout(classic(day), design, name -> relation);
+
+        scan.reset();
+        var stopped = later.build(true).orElseThrow();
+        Eventually.holds("the merge has begun", scan::wasReached);
+        StandingLayout.stopBuilding(spark.sparkContext());
+        stopped.get();
+        scan.reset();
+        assertTrue(later.bytes().isEmpty());
+        assertEquals(0, answer(KIN.get(1)).report().layoutRows());
+        assertFalse(earlier.isLost());
+
+        var struck = later.build(true).orElseThrow();
+        Eventually.holds("the merge has begun again", scan::wasReached);
+        assertTrue(executors.kill(Collections.min(executors.ids())));
+        scan.release();
+        struck.get();
+        assertTrue(later.bytes().isPresent());
+        assertEquals(1, answer(day, KIN.get(1)).reducedBlocks());
+    }
+
+    private Tripwire disarmed(Tripwire.Effect effect) throws IOException {
+        Files.createFile(signals.resolve("reached"));
+        return new Tripwire(signals, LayoutBuilder.class, effect);
+    }
+
+    /** The first query of an operator's night over the days from this one on. Its layout is a standing one. */
+    private Outcome night(SparkSession session, int firstDay, Tripwire scan) {
+        defineDays(session, firstDay, scan);
+        Runnable leave = StandingLayout.attend(classic(session));
+        try {
+            KIN.forEach(sql -> Hypercube.expect(session.sql(sql)));
+            return answer(session, KIN.get(0));
+        } finally {
+            leave.run();
+        }
+    }
+
+    /** Each day is a file, and a fifth of its hops begin at one account. */
+    private Dataset<Row> defineDays(SparkSession session, int firstDay, Tripwire scan) {
+        session.conf().set("spark.hypercube.eager", true);
+        var files = new LinkedHashMap<String, Dataset<Row>>();
+        for (int day = firstDay; day < firstDay + DAYS; day++) {
+            files.put(
+                    signals + " " + day,
+                    Hops.rows(session)
+                            .where("id DIV 1000 = " + day)
+                            .withColumn("src", functions.expr("if(id % 5 = 4, 1, src)")));
+        }
+        var table = Snapshots.holdFiles("hops", files, Hops.SPLITS, scan);
+        table.createOrReplaceTempView("hops");
+        return table;
+    }
+
+    private static org.apache.spark.sql.classic.SparkSession classic(SparkSession session) {
+        return (org.apache.spark.sql.classic.SparkSession) session;
+    }
+
     private Outcome startBatch() {
         KIN.forEach(sql -> Hypercube.expect(spark.sql(sql)));
         return answer(KIN.get(0));
     }
 
     private Outcome answer(String sql) {
-        return Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        return answer(spark, sql);
+    }
+
+    private static Outcome answer(SparkSession session, String sql) {
+        return Outcome.of(session, sql).assertAnswer(Outcome.pairwise(session, sql));
     }
 
     private LayoutGeneration generation() {

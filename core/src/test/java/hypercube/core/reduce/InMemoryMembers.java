@@ -196,8 +196,8 @@ final class InMemoryMembers implements AutoCloseable {
     private List<LocalLayout> build(int from, int to, List<int[]> scanners) {
         var spec = layout.spec().withTables(layout.spec().tables().subList(from, to));
         return onEach(member -> {
-                    var scans =
-                            new InMemoryScans(member, layout.tables().subList(from, to), scanners.subList(from, to));
+                    var scans = new InMemoryScans(
+                            member, layout.tables().subList(from, to), scanners.subList(from, to), () -> {});
                     var storage = new LayoutStorage(scratch);
                     storages.add(storage);
                     return new LayoutBuilder(

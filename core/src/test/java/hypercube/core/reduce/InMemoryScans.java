@@ -12,8 +12,10 @@ final class InMemoryScans implements LayoutBuilder.Host {
     private final int member;
     private final List<TestTable> tables;
     private final List<int[]> scanners;
+    private final Runnable onKeys;
 
-    InMemoryScans(int member, List<TestTable> tables, List<int[]> scanners) {
+    InMemoryScans(int member, List<TestTable> tables, List<int[]> scanners, Runnable onKeys) {
+        this.onKeys = onKeys;
         this.tables = tables;
         this.member = member;
         this.scanners = scanners;
@@ -38,6 +40,7 @@ final class InMemoryScans implements LayoutBuilder.Host {
 
     @Override
     public long[] keys(int table, int copy, ColumnarRows rows) {
+        onKeys.run();
         return IntStream.range(0, rows.size())
                 .mapToObj(row -> TestTable.decode(rows.columns()[TestTable.FIRST_KEY + copy], row, false))
                 .mapToLong(TestTable::keyWord)

@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.exchange.PriorityThreadPool;
@@ -17,8 +18,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +42,7 @@ class MergedLayoutTest {
     private LayoutSpec design;
     private ShardAssignment assignment;
     private ScratchFolder scratch;
+    private volatile Runnable onKeys = () -> {};
 
     /** By name, the rows of every file that any version may have. */
     private List<List<List<Object>>> files;
@@ -126,6 +132,46 @@ class MergedLayoutTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void aMergeThatIsStoppedHalfWayLeavesTheEarlierShardsAndNothingElse() throws InterruptedException {
+        useManyRows(4000);
+        scratch = new ScratchFolder(0);
+        List<Integer> before = IntStream.range(0, files.size() - 1).boxed().toList();
+        Built earlier = build(before);
+        var earlierFiles = Set.copyOf(scratch.files());
+        List<Integer> version = IntStream.range(1, files.size()).boxed().toList();
+        List<LayoutStorage> storages = newStorages();
+        var builders = new CopyOnWriteArrayList<LayoutBuilder>();
+        var keyed = new AtomicInteger();
+        // Keys are asked for once for each of the 6 splits at most, and then twice for each of the first copy's 16
+        // shards.
+        onKeys = () -> {
+            if (keyed.incrementAndGet() == 24) {
+                builders.forEach(builder -> builder.stop(new IllegalStateException("struck")));
+            }
+        };
+        var failure = assertThrows(
+                CompletionException.class,
+                () -> run(version, List.of(files.size() - 1), storages, (member, builder) -> {
+                    builders.add(builder);
+                    builder.merge(
+                            0, earlier.members.get(member).carry(0, storages.get(member)), numbersIn(version, before));
+                    return builder.build();
+                }));
+        assertEquals("struck", failure.getCause().getMessage());
+        assertNotEquals(earlierFiles, Set.copyOf(scratch.files()), "some shards had been merged");
+        storages.forEach(LayoutStorage::close);
+        while (!earlierFiles.equals(Set.copyOf(scratch.files()))) {
+            Thread.sleep(1);
+        }
+        assertEquals(build(version).digests(), merge(earlier, version).digests());
+    }
+
+    private static int[] numbersIn(List<Integer> version, List<Integer> earlier) {
+        return earlier.stream().mapToInt(version::indexOf).toArray();
+    }
+
     private void useManyRows(int count) {
         random = new Random(1);
         var rows = IntStream.range(0, count)
@@ -159,7 +205,7 @@ class MergedLayoutTest {
 
     /** It closes the earlier layout before any shard is merged. */
     private Built merge(Built earlier, List<Integer> version) {
-        int[] numbers = earlier.files.stream().mapToInt(version::indexOf).toArray();
+        int[] numbers = numbersIn(version, earlier.files);
         var added = version.stream().filter(file -> !earlier.files.contains(file));
         List<LayoutStorage> storages = newStorages();
         var carried = IntStream.range(0, storages.size())
@@ -215,7 +261,8 @@ class MergedLayoutTest {
                                             List.of(scan),
                                             List.of(IntStream.range(0, scan.splits())
                                                     .map(split -> split % assignment.members())
-                                                    .toArray())))))
+                                                    .toArray()),
+                                            onKeys))))
                     .toList();
             var members = started.stream()
                     .map(one -> one.orTimeout(60, TimeUnit.SECONDS).join());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.Hypercube;
@@ -14,10 +15,12 @@ import hypercube.spark.layout.LayoutGeneration;
 import hypercube.spark.runtime.DriverRuntime;
 import hypercube.store.catalog.VersionCatalog;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.AfterEach;
@@ -87,17 +90,28 @@ class MergedHistoriesTest {
 
         int steps = Integer.getInteger("steps", 16);
         int merges = 0;
+        var layouts = new WeakHashMap<ClusterLayout, String>();
         for (int step = 0; step < steps; step++) {
             String change = change(step, firstVersion);
+            String lookup = "SELECT id, memo, ts FROM hops WHERE dst = %d OR src = 3 ORDER BY ALL".formatted(step);
+            assertEquals(pairwise(lookup), sql(lookup), change);
+            if (step % 3 == 2) {
+                layoutRowsOfANight();
+            }
             assertEquals(latest(), sql("CALL lay_out()").get(0).getLong(0));
             ClusterLayout layout = standing();
+            layouts.put(layout, change);
             merges += layout.definition().tables().head().merge().isDefined() ? 1 : 0;
             assertIsAsRebuilt(layout, change);
             assertEquals(pairwise(PATHS), overTheLayout(PATHS), change);
-            String lookup = "SELECT id, memo, ts FROM hops WHERE dst = %d ORDER BY id, memo".formatted(step);
             assertEquals(pairwise(lookup), sql(lookup), change);
         }
         assertTrue(merges >= steps / 2, merges + " merges");
+        // No layout keeps an earlier one alive.
+        while (layouts.size() > 1) {
+            System.gc();
+            BackgroundThreads.pause(Duration.ofMillis(200));
+        }
     }
 
     @Test

@@ -1,9 +1,13 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.logical.DataFile;
+import hypercube.spark.logical.FiledTable;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +18,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableProvider;
@@ -53,16 +58,40 @@ public final class Snapshots implements TableProvider {
     /** @param beforeEachSplit runs wherever a split is read, and so must be serialisable */
     public static Dataset<Row> hold(Dataset<Row> table, int partitions, Runnable beforeEachSplit) {
         var rows = List.of(table.queryExecution().executedPlan().executeCollect());
-        var snapshot = new Snapshot(UUID.randomUUID().toString(), table.schema(), rows, partitions, beforeEachSplit);
-        OPENING.put(snapshot.name, snapshot);
+        String id = UUID.randomUUID().toString();
+        return open(
+                table.sparkSession(), new Snapshot(id, id, table.schema(), rows, null, partitions, beforeEachSplit));
+    }
+
+    /**
+     * A version of a table that lies in files, so that its layout can be merged from that of another version.
+     *
+     * @param files by name, in the table's order
+     */
+    public static Dataset<Row> holdFiles(
+            String name, Map<String, Dataset<Row>> files, int partitions, Runnable beforeEachSplit) {
+        var rows = new ArrayList<InternalRow>();
+        var listed = new ArrayList<DataFile>();
+        files.forEach((file, table) -> {
+            var own = List.of(table.queryExecution().executedPlan().executeCollect());
+            rows.addAll(own);
+            listed.add(new DataFile(file, own.size()));
+        });
+        Dataset<Row> any = files.values().iterator().next();
+        String id = UUID.randomUUID().toString();
+        return open(
+                any.sparkSession(), new Snapshot(id, name, any.schema(), rows, listed, partitions, beforeEachSplit));
+    }
+
+    private static Dataset<Row> open(SparkSession spark, Snapshot snapshot) {
+        OPENING.put(snapshot.id, snapshot);
         try {
-            return table.sparkSession()
-                    .read()
+            return spark.read()
                     .format(Snapshots.class.getName())
-                    .option(NAME, snapshot.name)
+                    .option(NAME, snapshot.id)
                     .load();
         } finally {
-            OPENING.remove(snapshot.name);
+            OPENING.remove(snapshot.id);
         }
     }
 
@@ -77,8 +106,35 @@ public final class Snapshots implements TableProvider {
     }
 
     private record Snapshot(
-            String name, StructType schema, List<InternalRow> rows, int partitions, Runnable beforeEachSplit)
-            implements SupportsRead {
+            String id,
+            String name,
+            StructType schema,
+            List<InternalRow> rows,
+            List<DataFile> files,
+            int partitions,
+            Runnable beforeEachSplit)
+            implements SupportsRead, FiledTable {
+        @Override
+        public Optional<List<DataFile>> dataFiles() {
+            return Optional.ofNullable(files);
+        }
+
+        @Override
+        public Snapshot rowsIn(int[] wanted) {
+            var numbered = new ArrayList<InternalRow>();
+            for (int file : wanted) {
+                long first =
+                        files.stream().limit(file).mapToLong(DataFile::rows).sum();
+                for (long row = 0; row < files.get(file).rows(); row++) {
+                    numbered.add(new JoinedRow(
+                            rows.get((int) (first + row)), new GenericInternalRow(new Object[] {file, row})));
+                }
+            }
+            var columns = schema.add("_file", "int").add("_row", "long");
+            return new Snapshot(
+                    UUID.randomUUID().toString(), name, columns, numbered, null, partitions, beforeEachSplit);
+        }
+
         @Override
         public Set<TableCapability> capabilities() {
             return Set.of(TableCapability.BATCH_READ);
@@ -86,7 +142,7 @@ public final class Snapshots implements TableProvider {
 
         @Override
         public Map<String, String> properties() {
-            return Map.of(NAME, name, "hypercube.rows", String.valueOf(rows.size()));
+            return Map.of(NAME, id, "hypercube.rows", String.valueOf(rows.size()));
         }
 
         @Override
