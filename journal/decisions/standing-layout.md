@@ -33,7 +33,7 @@ while the best number is within a quarter above or a half below, and no new key 
 
 **The earlier layout is let go as soon as the new members hold its tables,** before they scan. If it were held to the end and both did not fit the heap, the new one would go to files for good.
 
-**A merge would fit in** as a second kind of `CarriedTable`: the earlier shards, the files to drop and a scan of the added ones. It is not built. So the daily append and `DELETE` still move all the transfers.
+**A merge** came later, as a second kind of `CarriedTable` ([merging shards](merging-shards.md)).
 
 **Asking the store twice a second,** and not a hook in each statement, also sees other processes' loads, and needs no special case for a takeover.
 
@@ -58,5 +58,5 @@ The first loan of memory would have been a whole bitmap for that scan, so it is 
 ## Not done
 
 - The one pass of a lookup goes to every executor, although only one reads a shard.
-- `src = X OR dst = X` reads the files, and so does a lookup that needs a column which the night did not. A `UNION ALL` of the two seeks.
+- A lookup that needs a column which the night did not reads the files.
 - Shards do not outlive their executors, and the embedded engine keeps none between commands.
