@@ -10,7 +10,17 @@ At full size that is 12 billion rows over the network, for 67 million new ones.
 Four local machines with 4 cores and 3 GiB for each executor, all on 16 cores of a computer at a load of about 70. The reference tables with 48 million transfers, of which the oldest day was loaded by itself, and 24 varied queries.
 Between the nights a day was appended, the oldest deleted and the accounts replaced, by three commands in a row. Rows are exact, and times are rough.
 
-MEASURED
+| | Rows moved | Seconds of building | Executors' CPU seconds |
+|---|--:|--:|--:|
+| The first night's layout, in cold JVMs | 110,666,872 | 7.0 | |
+| The merge of a day, the first in those JVMs | 1,065,690 | 3.1 | |
+| The merge of the `DELETE` | 0 | 1.6 | |
+| The accounts | 2,400,000 | 0.3 | |
+| Another day, with its load | 1,067,438 | 2.1 | 13.7 |
+| A rollback of that day | 0 | 1.8 | 11.6 |
+
+The second night reported 3,465,690 `layout_rows`, which is 3.1% of the first one's. It waited 0.03 s for its layout, and its first result came after 4.4 s, against 11.4 and 21.7 s. Its command took 1.5 s more to start.
+A merge thus costs about 125 core-nanoseconds for each row of each copy. At 24 million transfers on 8 cores that would be under a second. Nothing was measured at that size.
 
 ## The choices
 
