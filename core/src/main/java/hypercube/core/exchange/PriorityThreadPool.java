@@ -15,14 +15,18 @@ import java.util.function.IntConsumer;
 
 /**
  * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
- * selective query does not wait behind the passes of a large one. Work that many queries wait for is not put back
- * beyond a point, and of such work the oldest goes first, so that it ends bit by bit and not all at the last.
+ * selective query does not wait behind the passes of a large one. No work is put back beyond a point, and there the
+ * oldest goes first, so that long operations end one by one and not all at the last. Work that many queries wait for
+ * has an earlier such point. See journal/decisions/long-reductions.md.
  */
 public final class PriorityThreadPool implements AutoCloseable {
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
 
     /** More than an analyst's selective query takes of one executor. */
     private static final long SHARED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Above the mean of a night's queries, on an executor that has its full share of rows. */
+    private static final long LONG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Piece(long servedNanos, long account, long arrival, Runnable work) implements Runnable {
         @Override
@@ -64,7 +68,7 @@ public final class PriorityThreadPool implements AutoCloseable {
             var done = new CompletableFuture<Void>();
             var left = new AtomicInteger(pieces);
             var failure = new AtomicReference<Throwable>();
-            long served = Math.min(servedNanos.get(), mostCountedNanos) - headStartNanos;
+            long served = Math.min(servedNanos.get() - headStartNanos, mostCountedNanos);
             for (int index = 0; index < pieces; index++) {
                 int piece = index;
                 threads.execute(new Piece(served, number, arrivals.incrementAndGet(), () -> {
@@ -101,12 +105,12 @@ public final class PriorityThreadPool implements AutoCloseable {
     }
 
     public Account newAccount() {
-        return new Account(Long.MAX_VALUE, 0);
+        return new Account(LONG_NANOS, 0);
     }
 
     /** For a query that somebody is waiting for. As long as it is selective, it goes before all of a batch's. */
     public Account newInteractiveAccount() {
-        return new Account(Long.MAX_VALUE, SHARED_NANOS);
+        return new Account(LONG_NANOS, SHARED_NANOS);
     }
 
     /** For work that many queries wait for. */

@@ -50,6 +50,25 @@ class SharedAccountTest {
         }
     }
 
+    @Test
+    void ofLongQueriesTheOldestGoesFirstHoweverMuchItHasHad() {
+        try (var pool = new PriorityThreadPool(1, Thread::new)) {
+            var older = served(pool.newAccount(), 1400);
+            var younger = served(pool.newInteractiveAccount(), 1260);
+            var gate = new CompletableFuture<Void>();
+            pool.newInteractiveAccount().forEach(1, any -> gate.join());
+
+            List<String> order = new CopyOnWriteArrayList<>();
+            var all = CompletableFuture.allOf(
+                    younger.forEach(1, any -> order.add("younger")),
+                    older.forEach(1, any -> order.add("older")),
+                    pool.newAccount().forEach(1, any -> order.add("light")));
+            gate.complete(null);
+            all.join();
+            assertEquals(List.of("light", "older", "younger"), order);
+        }
+    }
+
     private static PriorityThreadPool.Account served(PriorityThreadPool.Account account, long millis) {
         while (account.servedNanos() < TimeUnit.MILLISECONDS.toNanos(millis)) {
             account.forEach(1, any -> LongStream.range(0, 10_000).forEach(turn -> Thread.onSpinWait()))
