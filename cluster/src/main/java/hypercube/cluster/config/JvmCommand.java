@@ -129,6 +129,8 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                     case GATEWAY ->
                         List.of(
                                 "-XX:+UseG1GC",
+                                // Spark's cleaner asks for a collection every two minutes.
+                                "-XX:+ExplicitGCInvokesConcurrent",
                                 "-XX:MetaspaceSize=256m",
                                 "-XX:+ExitOnOutOfMemoryError",
                                 // Quicker compiling, as in the launcher. See journal/decisions/fixed-costs.md.
