@@ -57,3 +57,13 @@ DuckDB's 24.4 s is above its earlier 17.3 and 19.9, so the ratio of 3.2 may flat
 
 One change was timed by itself, on securities and with no answer checked. Further keys (`71c469d1` to `2efd3de1`) took the night's CPU time from 2,826 to 2,542 s, and the layout's threads from 643 to 486.
 From the first result to the last took 66.4 and 59.6 s.
+
+## Probes, lanes, facts and the parallel collector together
+
+The small securities race, cold, three turns on a quiet machine. All 100 sampled answers were right in each run. The first run of the older build was disturbed by its host.
+
+| | `72245db3` | `e7dc444a` |
+|---|--:|--:|
+| Seconds | 162.3, 115.4, 133.6 | 79.7, 75.4, 77.8 |
+| CPU seconds | 3,252, 2,759, 2,940 | 1,639, 1,601, 1,731 |
+| The first result, s | 65, 48, 60 | 43, 40, 39 |

@@ -259,3 +259,6 @@ One computer has the memory for about 60. The full size can be had only once, an
 
 **The question for 250 machines of 8 cores.** How long does the varied night over 6 billion transfers take on 2,000 workers while a machine dies, and where does its time go?
 No run has had both the rows of a full machine and the full number of machines, and every pass waits for the slowest of them.
+
+**They hold.** At `9eabf64f` the small machines ran 200 queries over 60 million transfers in 226 s, with the digest of the earlier runs there, which took 227 s without security. The first result came after 99 s, and the loss was mended in 19.
+[The full size](the-full-night.md) did not end in the time that we had.
