@@ -40,7 +40,8 @@ class LargeData:
             return
         main, today = self.tables.main, self.tables.newest
         parts = {table: f"{COMPACT} SELECT * FROM {table}" for table in self.tables.names}
-        parts[main] += f" WHERE NOT {today}"
+        parts[main] += f" WHERE NOT {today} AND NOT {self.tables.oldest}"
+        parts["oldest"] = f"SELECT * FROM {main} WHERE {self.tables.oldest}"
         parts |= {"today": f"SELECT * FROM {main} WHERE {today}", "nothing": f"SELECT * FROM {main} WHERE false"}
         files = self.cluster.cores * math.ceil(self.rows / MOST_ROWS_PER_FILE / self.cluster.cores)
         finished = self.cluster.files.finished_folders(self.url)
@@ -53,14 +54,18 @@ class LargeData:
         self.record.add(generated_bytes=self.cluster.files.size_bytes(self.url))
 
     def load(self, copy_tables: bool) -> None:
+        """The oldest day gets files of its own, as in a history that was loaded by day."""
         sources = {table: f"{self.url}/{table}" for table in self.tables.names}
+        main = self.tables.main
         if not self._is_loaded():
             with ThreadPoolExecutor() as beside:
                 copying = beside.submit(self._copy, sources) if copy_tables else None
-                self._load(WITHOUT_LAST_DAY, *(f"{table}={source}" for table, source in sources.items()))
+                first = sources | {main: f"{self.url}/oldest"}
+                self.system.run("load", *(f"{table}={source}" for table, source in first.items()))
+                self._load(WITHOUT_LAST_DAY, "--append", f"{main}={sources[main]}")
                 if copying:
                     copying.result()
-        self.cluster.files.delete(*sources.values())
+        self.cluster.files.delete(*(source for table, source in sources.items() if table != self.tables.replaced))
         self.record.keep("loading-nodes", sorted(self.cluster.nodes))
         self.record.add(store_bytes=self.cluster.files.size_bytes(f"{cluster_files.ROOT}/hypercube"))
 
@@ -71,13 +76,26 @@ class LargeData:
         source = f"{self.url}/{'today' if is_missing else 'nothing'}"
         return self._load(WITH_LAST_DAY, "--append", f"{self.tables.main}={source}")
 
+    def turn_the_day(self) -> int:
+        """Deletes the oldest day, appends a day and replaces a dimension. Gives the new version.
+
+        The appended day has the deleted one's rows, so the night must give the answers of the night before.
+        """
+        if not self.cluster.latest_load_key.endswith(WITH_LAST_DAY):
+            sys.exit("The next day's night needs a first night before it.")
+        main, replaced = self.tables.main, self.tables.replaced
+        self.record.add(day_appended=True)
+        self.system.shell([f"DELETE FROM {main} WHERE {self.tables.oldest}"])
+        self.system.run("load", f"{replaced}={self.url}/{replaced}")
+        return self._load(WITH_LAST_DAY, "--append", f"{main}={self.url}/oldest")
+
     def _copy(self, sources: dict[str, str]) -> None:
         """Puts the generated files where `conclude` would otherwise generate them again."""
         facts = self.record.facts
         tables = LargeTables(facts["workload"], self.rows, facts["seed"], self.record.folder.parent)
         with tables.new_local() as folder:
-            self.cluster.files.fetch([*sources.values(), f"{self.url}/today"], folder)
-            for file in (folder / "today").glob("*.parquet"):
+            self.cluster.files.fetch([*sources.values(), f"{self.url}/today", f"{self.url}/oldest"], folder)
+            for file in [*folder.glob("today/*.parquet"), *folder.glob("oldest/*.parquet")]:
                 file.rename(folder / tables.main / file.name)
 
     def _is_loaded(self) -> bool:

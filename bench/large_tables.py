@@ -28,11 +28,16 @@ FOR_A_MILLION_TRADES = {
 
 @dataclass(frozen=True)
 class LargeWorkload:
-    """`script` defines a view for each table. `last_step` follows the night and its sample."""
+    """`script` defines a view for each table. `last_step` follows the night and its sample.
+
+    `oldest_day` is the condition for the main table's rows that the next day deletes, and it replaces `replaced`.
+    """
 
     script: Path
     tables: tuple[str, ...]
     last_step: str
+    oldest_day: str
+    replaced: str
 
 
 LARGE_WORKLOADS = {
@@ -40,8 +45,16 @@ LARGE_WORKLOADS = {
         engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql",
         ("transfers", "accounts", "devices"),
         "triangle",
+        "ts < TIMESTAMP_NTZ '2026-10-02 00:00:00'",
+        "accounts",
     ),
-    "securities": LargeWorkload(FOLDER / "securities-cluster.sql", tuple(SECURITIES_TABLES.split()), "recheck"),
+    "securities": LargeWorkload(
+        FOLDER / "securities-cluster.sql",
+        tuple(SECURITIES_TABLES.split()),
+        "recheck",
+        "traded_at < TIMESTAMP_NTZ '2026-01-02 00:00:00'",
+        "portfolios",
+    ),
 }
 
 
@@ -53,6 +66,7 @@ class LargeTables:
         assert newest_day
         self.main, self.newest = newest_day
         self.names, self.work = LARGE_WORKLOADS[workload].tables, work
+        self.oldest, self.replaced = LARGE_WORKLOADS[workload].oldest_day, LARGE_WORKLOADS[workload].replaced
         self.label = f"large-{workload}-{rows}-{seed}"
         self.folder = work / f"data-{self.label}"
         script = string.Template(LARGE_WORKLOADS[workload].script.read_text())

@@ -1,7 +1,8 @@
 """Where a large run's time went: when the machines finished each phase, and what their cores did until then.
 
 No machine reports the end of a phase, since most of its work comes in pieces that it cannot foresee. So a machine
-counts as finished once its executor has used FINISHED of the CPU time that it used in the whole phase.
+counts as finished once its executor has used FINISHED of the CPU time that it used in the whole phase. Intervals in
+which it used under WORKING of the cores do not count, since a waiting executor still answers and compiles.
 """
 
 import itertools
@@ -13,6 +14,7 @@ import monitor
 from usage import Lines, lines_between, total
 
 FINISHED = 0.95
+WORKING = 0.1
 MARKS = {"half": 0.5, "nine_tenths": 0.9, "last": 1.0}
 LAST_MACHINES_SHOWN = 3
 
@@ -53,18 +55,22 @@ def of_period(folder: Path, origin: float, start: float, end: float) -> dict[str
         "cores_until_nine_tenths": shares_of_cores(until_most),
         "gateway_cores": round(total("gateway_s", list(machines.values())) / (end - start), 1),
         "worker_sent_mb_per_second": round(mean_sent_mb / (end - start)),
-        "last_machines": {
-            name: {
+        "last_machines": [
+            {
                 "work_over_mean": round(total("executor_s", [workers[name]]) / mean_seconds, 2),
                 "stolen": shares_of_cores([workers[name]])["stolen"],
             }
             for name in last
-        },
+        ],
     }
 
 
 def finish_of(lines: Lines) -> float:
-    used = list(itertools.accumulate(line["executor_s"] * line["overlap"] for line in lines))
+    def work(line: dict[str, float]) -> float:
+        is_working = line["executor_s"] >= WORKING * line["cores"] * line["seconds"]
+        return line["executor_s"] * line["overlap"] if is_working else 0
+
+    used = list(itertools.accumulate(map(work, lines)))
     return next(line["time"] for line, so_far in zip(lines, used, strict=True) if so_far >= FINISHED * used[-1])
 
 

@@ -112,4 +112,4 @@ def test_a_phase_says_when_the_machines_finished_what_they_did_and_why_the_last_
     assert phase["machines_finished"] == {"half": 10, "nine_tenths": 10, "last": 19}
     shares = {name: share for name, share in phase["cores_until_nine_tenths"].items() if share}
     assert shares == {"computing": 0.25, "collector": 0.225, "stolen": 0.075, "idle": 0.45}
-    assert next(iter(phase["last_machines"].items())) == ("robbed", {"work_over_mean": 1, "stolen": 0.6})
+    assert phase["last_machines"][0] == {"work_over_mean": 1, "stolen": 0.6}
