@@ -43,7 +43,7 @@ For 90 s the window's 80 places were nearly all held by queries that waited for 
 ## The oldest of the long ones goes first
 
 [At full size](../measurements/the-full-night.md) the fault came back, and worse. Reductions that began at 59 s ended at 640. The two triangles' ended last, so their grids, which could have used the half of the cores that idled, began after 550 s.
-And a loss stops every reduction in flight, so it costs the most if all the long ones are half done: 460 queries were in flight then, and for the next 190 s results came at a quarter of their earlier rate.
+And a loss stops every reduction in flight, so it costs the most if all the long ones are half done: 460 queries were in flight then, and for the next 190 s results came at a fifth of their earlier rate.
 
 So an operation's counted time now stops at one second of an executor, and among those that have reached it the oldest goes first. Unlike the design above, it changes nothing for quick queries or covering ones, which still go before all of these.
 The mean query took about 0.8 s of each executor there. The price is that an analyst's query waits for older long ones once it has had 1.25 s of each executor.
