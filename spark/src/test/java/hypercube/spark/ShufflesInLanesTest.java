@@ -135,6 +135,17 @@ class ShufflesInLanesTest {
     }
 
     @Test
+    void aConstantRowAmongAShufflesInputsTakesTheOnlyTask() {
+        String sql = """
+                SELECT src % 1000, sum(own) FROM (
+                  SELECT src, sum(id) AS own FROM hops WHERE day < 6 GROUP BY src UNION ALL SELECT 7, 70) GROUP BY 1""";
+        var answer = Outcome.pairwise(spark, sql);
+        long tasks = sparkTasks();
+        inLanes(sql).assertAnswer(answer);
+        assertEquals(1, sparkTasks() - tasks);
+    }
+
+    @Test
     void aShuffleWithChecksumsIsWrittenInLanesAndReadBySpark() {
         String sql = CHECKSUMMED.formatted("id", "sum(src)");
         var answer = Outcome.pairwise(spark, sql);

@@ -166,6 +166,12 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers(round) = new WeakReference(handler)
   }
 
+  private[runtime] def handlerOf(round: Int): RequestHandler =
+    handlers
+      .get(round)
+      .flatMap(weak => Option(weak.get))
+      .getOrElse(throw new IllegalStateException(s"Round $round has ended"))
+
   private[runtime] def measureExecutors(timeout: FiniteDuration): Seq[ExecutorReading] =
     askAll(ExecutorCommand.Measure, timeout).map(MessageSerializer.read[ExecutorReading])
 
@@ -173,10 +179,9 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
     val reply = Try {
       val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
-      val handler = handlers.get(round).flatMap(weak => Option(weak.get))
       request match {
         case DriverRequest.ListPeers(knownHash) => peers.list().map(Some(_).filter(_.hashCode != knownHash))
-        case _ => handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+        case _ => handlerOf(round).answer(request)
       }
     } match {
       case Success(later: Future[_]) => later

@@ -116,6 +116,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
       case answer => answer.asInstanceOf[T]
     }
 
+  /**
+   * For a figure that decides nothing. A lane's goes to the driver with its job's answer, and so is lost with this executor.
+   */
+  private[spark] def note(task: TaskContext, round: Int, figure: DriverRequest): Unit =
+    if (!lanes.note(task.taskAttemptId(), round, figure)) ask[Any](round, figure): Unit
+
   /** Rounds are looked up as their commands arrive, so that a pass which is still queued cannot outlive a drop. */
   private def handle(command: ExecutorCommand, part: Array[Byte]): Future[Array[Byte]] = command match {
     case pass @ ExecutorCommand.RunPass(id, scanTask) =>

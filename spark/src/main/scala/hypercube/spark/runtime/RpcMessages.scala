@@ -1,9 +1,6 @@
 package hypercube.spark.runtime
 
-import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectInputStream, ObjectOutputStream, ObjectStreamClass}
 import java.util.BitSet
-
-import scala.util.Using
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
@@ -201,21 +198,3 @@ final case class ExecutorReading(
  * @param kept whether the executor has the splits in memory for the next pass
  */
 final case class PassResult(executor: String, splits: Array[Int], kept: Boolean, result: Option[AnyRef])
-
-/** Java serialisation that finds the classes of this jar, and those of the task's. */
-object MessageSerializer {
-  def write(value: Any): Array[Byte] = {
-    val bytes = new ByteArrayOutputStream
-    Using.resource(new ObjectOutputStream(bytes))(_.writeObject(value))
-    bytes.toByteArray
-  }
-
-  def read[T](bytes: Array[Byte]): T = new ObjectInputStream(new ByteArrayInputStream(bytes)) {
-    override def resolveClass(described: ObjectStreamClass): Class[_] =
-      try super.resolveClass(described)
-      catch {
-        case _: ClassNotFoundException =>
-          Class.forName(described.getName, false, Thread.currentThread.getContextClassLoader)
-      }
-  }.readObject().asInstanceOf[T]
-}

@@ -122,7 +122,8 @@ final class SurvivorFetcher(handler: Int, planned: SurvivorSet, keys: KeySelecti
   private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, planned.columns.indices.toArray, 0)
 
   private def report(rowsBeyondCharge: Long): Unit = if (networkBytes > 0 || rowsBeyondCharge != 0) {
-    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(rowsBeyondCharge, networkBytes))
+    val moved = DriverRequest.SurvivorsMoved(rowsBeyondCharge, networkBytes)
+    if (rowsBeyondCharge == 0) runtime.note(task, handler, moved) else runtime.ask[Any](handler, moved)
     remoteRows = 0
     networkBytes = 0
   }

@@ -27,11 +27,15 @@ final case class SourceSelection(atoms: Int, filters: Map[Int, AtomFilters], col
       same -> atoms
     }
 
+  /** By column. Each makes its formatters on first use, which costs far more than a name. */
+  @transient private lazy val printers: Seq[Seq[Expression]] = columns.zipWithIndex.map { case (made, column) =>
+    val parts = if (made.shown.nonEmpty) made.shown else Seq(BoundReference(column, made.value.dataType, true))
+    parts.map(ToPrettyString(_, Some("UTC")))
+  }
+
   /** The key in a column, for people. */
   def name(chunk: InputChunk, column: Int, row: Int): String = {
-    val made = columns(column)
-    val parts = if (made.shown.nonEmpty) made.shown else Seq(BoundReference(column, made.value.dataType, true))
     val values = new ColumnarRowView(chunk.rows).at(row)
-    parts.map(part => String.valueOf(ToPrettyString(part, Some("UTC")).eval(values)).take(60)).mkString(", ")
+    printers(column).map(part => String.valueOf(part.eval(values)).take(60)).mkString(", ")
   }
 }

@@ -1,10 +1,9 @@
 package hypercube.spark.runtime.wide
 
-import java.io.{ByteArrayOutputStream, NotSerializableException, ObjectOutputStream}
+import java.io.NotSerializableException
 import java.util.Properties
 
-import scala.util.Using
-
+import hypercube.spark.runtime.{DriverRequest, MessageSerializer}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.util.AccumulatorV2
@@ -29,11 +28,13 @@ final case class LaneAssignment(result: Int, taskId: Long, partition: Partition)
  *
  * @param accumulators what the lanes of those results have added up together
  * @param fetchedRows what each lane has read from Spark's shuffles, if anything, also if it gave no result
+ * @param notes what the lanes have had to tell the driver, each with the number of its handler
  */
 final case class LaneResults(
     byNumber: Map[Int, Array[Byte]],
     accumulators: Seq[AccumulatorV2[_, _]],
-    fetchedRows: Map[Int, Long])
+    fetchedRows: Map[Int, Long],
+    notes: Seq[(Int, DriverRequest)])
 
 /** An executor's lanes of a job that it has yet to answer. */
 final case class LaneCount(running: Int, finished: Int) {
@@ -49,17 +50,9 @@ private object LaneWork {
   /** Lanes know only these classes. A session's jars and its Python are sent to executors with Spark's tasks. */
   val Loader: ClassLoader = getClass.getClassLoader
 
-  private val loaders: Set[ClassLoader] = Iterator.iterate(Loader)(_.getParent).takeWhile(_ != null).toSet
-
   /** Throws a [[NotSerializableException]] if the value holds code that a lane cannot run. */
-  def write(value: Any): Array[Byte] = {
-    val bytes = new ByteArrayOutputStream
-    val checking = new ObjectOutputStream(bytes) {
-      override def annotateClass(found: Class[_]): Unit =
-        if (!Option(found.getClassLoader).forall(loaders) || found.getName.startsWith("org.apache.spark.api.python."))
-          throw new NotSerializableException(found.getName)
-    }
-    Using.resource(checking)(_.writeObject(value))
-    bytes.toByteArray
+  def write(value: Any): Array[Byte] = MessageSerializer.writeChecking(value) { found =>
+    if (!MessageSerializer.isOwn(found) || found.getName.startsWith("org.apache.spark.api.python."))
+      throw new NotSerializableException(found.getName)
   }
 }

@@ -36,6 +36,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
     val running: mutable.Set[LaneTask] = mutable.Set.empty
     val results: mutable.Map[Int, LaneTask.Outcome] = mutable.Map.empty
     val fetchedRows: mutable.Map[Int, Long] = mutable.Map.empty
+    val notes: mutable.Buffer[(Int, DriverRequest)] = mutable.ArrayBuffer.empty
     val reply: Promise[Array[Byte]] = Promise()
     val mostResultBytes: Long = spec.meanResultBytes * own.size
     var resultBytes: Long = 0
@@ -73,6 +74,11 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
     }
     running.foreach(_.kill("The job has ended"))
     replyIfDone(job)
+  }
+
+  /** Adds a note to the answer of the job that this task is a lane of. False if it is one of Spark's tasks. */
+  def note(task: Long, handler: Int, note: DriverRequest): Boolean = scheduler.synchronized {
+    jobs.find(_.running.exists(_.id == task)).map(_.notes += handler -> note).isDefined
   }
 
   /** The lanes that run, by the id of their query's lease. */
@@ -135,7 +141,7 @@ private[spark] final class Lanes(cores: Int, reportFailure: (Int, DriverRequest.
   private def replyIfDone(job: Job): Unit =
     if (scheduler.synchronized(scheduler.removeIfDone(job) && jobs.remove(job))) {
       def values = job.results.view.mapValues(_.value).toMap
-      def answer = LaneResults(values, LaneTask.addedUp(job.results.values), job.fetchedRows.toMap)
+      def answer = LaneResults(values, LaneTask.addedUp(job.results.values), job.fetchedRows.toMap, job.notes.toVector)
       try job.reply.success(MessageSerializer.write(answer)): Unit
       catch { case failure: Throwable => job.reply.tryFailure(new IllegalStateException(failure)): Unit }
     }

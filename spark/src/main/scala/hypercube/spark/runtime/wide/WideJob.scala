@@ -81,6 +81,7 @@ private final class WideJob(
     try {
       val results = MessageSerializer.read[LaneResults](reply)
       for ((result, rows) <- results.fetchedRows) noteFetch(result, Some(rows))
+      for ((handler, note) <- results.notes) Try(runtime.handlerOf(handler).answer(note))
       divided.accumulate(results.accumulators)
       for ((result, value) <- results.byNumber if open.remove(result)) {
         finished.incrementAndGet()

@@ -8,7 +8,7 @@ import hypercube.spark.runtime.DriverRuntime
 import org.apache.spark.{SparkContext, SparkException}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.hypercube.{DividedJob, MapOutputs, SparkJob}
-import org.apache.spark.sql.hypercube.{ReadsALayout, SchedulerProbes, StoredMapInputRdd}
+import org.apache.spark.sql.hypercube.{Lineage, ReadsALayout, SchedulerProbes, StoredMapInputRdd}
 
 /**
  * Launches the jobs over a layout without Spark's scheduler, whose one thread cannot start tasks for thousands of cores.
@@ -62,8 +62,9 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
     val finishedShuffles = job.shuffles.filter(mayFetch && MapOutputs.areComplete(_)).map(_.shuffleId)
     val placement = new LanePlacement(runtime.executorMemory.keySet, finishedShuffles.toSet)
     val placed = partitions.indices.flatMap(result => placement.executorOf(rdd, partitions(result)).map(_ -> result))
-    // A grid's tasks know each other by their stage, so a map stage is not divided between lanes and tasks.
-    val isPossible = !isAMapStage || !mayChange && placed.size == partitions.size
+    // A grid's tasks know each other by their stage, so a map stage leaves Spark only constants, such as a ROLLUP's empty total.
+    def leftToSpark = partitions.indices.diff(placed.map(_._2)).map(partitions)
+    val isPossible = !isAMapStage || !mayChange && leftToSpark.forall(Lineage.isFromTheDriver(rdd, _))
     if (isPossible && placed.size >= WideJobs.FewestPartitions) placed else Nil
   }
 

@@ -17,7 +17,7 @@ import org.apache.spark.util.AccumulatorV2
  * @param id is no other task's. Memory, locks on blocks and the names of files go by it
  * @param partitions how many the RDD has
  */
-final class LaneTask(id: Long, partition: Int, partitions: Int, properties: Properties) {
+final class LaneTask(val id: Long, partition: Int, partitions: Int, properties: Properties) {
   private val env: SparkEnv = SparkEnv.get
   private val memory: TaskMemoryManager = new TaskMemoryManager(env.memoryManager, id)
   private val context: TaskContextImpl =
