@@ -153,7 +153,7 @@ private[grid] final class TaskRequestHandler(
     failure.getOrElse(MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
 
   private def locate(request: DriverRequest.Locate): MapOutputLocations = synchronized {
-    for (output <- lose(output => request.lost.contains(output.id))) {
+    for (output <- if (request.lost.isEmpty) Nil else lose(output => request.lost.contains(output.id))) {
       joinScheduler.note(
         s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
       if (request.lost(output.id).startsWith(classOf[CorruptBlockException].getName)) {

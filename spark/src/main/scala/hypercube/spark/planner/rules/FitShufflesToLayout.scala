@@ -78,7 +78,7 @@ private object FitShufflesToLayout {
   /** A join may give more rows than a table has, and adaptive execution can only merge partitions. */
   private val PartitionsOfAShard = 2
 
-  /** Each reader asks every executor for its blocks, with no relay between. */
+  /** Each reader asks every executor for its blocks, and each block takes a read of a file. */
   private val MostPartitions = 1000
 
   private val FewPartitions = 256

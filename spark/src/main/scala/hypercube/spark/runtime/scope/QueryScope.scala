@@ -1,6 +1,7 @@
 package hypercube.spark.runtime.scope
 
 import java.util.Properties
+import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.mutable
 
@@ -24,6 +25,9 @@ private[spark] final class QueryScope private[scope] (
 
   /** Whether one of its jobs has used Spark's cache, which a later query may go on to fill from this one's plan. */
   @volatile private[scope] var feedsACache = false
+
+  /** The scopes whose parent this is, until each is closed. A night has tens of thousands of them at once. */
+  private[scope] val parts: java.util.Set[QueryScope] = ConcurrentHashMap.newKeySet[QueryScope]()
 
   /** Held by the scope and by each of its jobs. */
   private[scope] val lease = new ScratchLease

@@ -133,6 +133,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     val scope = new QueryScope(UUID.randomUUID.toString, scheduler.localProperties, isSingleUse, parent)
 
     live(scope.id) = scope
+    parent.foreach(_.parts.add(scope))
     context.setLocalProperty(QueryScopes.Property, scope.id)
 
     /** This thread's jobs are no longer the scope's. */
@@ -187,6 +188,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
       live.remove(id)
     }
     for (ended <- scope) {
+      ended.parent.foreach(_.parts.remove(ended))
       reason.foreach(cancel(ended, _))
       partsOf(ended).foreach(part => close(part.id, reason))
       ended.close()
@@ -194,7 +196,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     QueryScopes.after(QueryScopes.RememberedMillis)(over -= id)
   }
 
-  private def partsOf(scope: QueryScope): Seq[QueryScope] = live.values.filter(_.parent.contains(scope)).toSeq
+  private def partsOf(scope: QueryScope): Seq[QueryScope] = scope.parts.asScala.toSeq
 
   private def withParts(scope: QueryScope): Seq[QueryScope] = scope +: partsOf(scope).flatMap(withParts)
 
