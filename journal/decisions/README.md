@@ -107,3 +107,4 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [From the shards to the result in batches](vector-pipelines.md)
 - [Wide jobs: launching a job without Spark's scheduler](wide-jobs.md)
 - [Shuffles in lanes, and a grid's computed inputs](shuffles-in-lanes.md)
+- [What a query costs the gateway, and what grows with the cluster](the-gateways-load.md)
