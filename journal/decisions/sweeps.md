@@ -16,7 +16,7 @@ Spark's decorrelation restores the row of a total over no rows only in simple sh
 
 | | Transfers that reach the join | Time |
 |---|---|---|
-| The sweep | 516,979 | 65 s, and 58 CPU s, for 1,418,918 rows |
+| The sweep | 516,979 | 65 s, and 58 CPU s, for 1,418,918 rows, as many as DuckDB counts |
 | By hand, with a `CROSS JOIN` of the parameters | 12,000,000 | Stopped at 75 s, unfinished, after 63 CPU s |
 
 A writer who adds the loosest values by hand gets the same scans, and that was not timed. The sweep's estimate is a loose bound, 6 × 10^11 rows for 1.8 million, since its second join reads computed rows.
