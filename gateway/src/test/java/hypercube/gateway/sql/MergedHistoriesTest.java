@@ -127,6 +127,30 @@ class MergedHistoriesTest {
         assertEquals(pairwise("SINCE VERSION 1 " + hunt), overTheLayout("SINCE VERSION 1 " + hunt));
     }
 
+    /** The second file has as many rows as the DELETE leaves of the first, so no count would show a second merge. */
+    @Test
+    void aTableThatIsKeptBesideItsEarlierVersionIsNotMergedAgain() {
+        SETTINGS.forEach(System::setProperty);
+        session = (SparkSession) SessionFactory.embedded(home);
+        sql("CREATE TABLE hops AS " + nextDay());
+        sql("INSERT INTO hops " + nextDay() + " WHERE id % 4 > 0");
+        sql("INSERT INTO hops SELECT /*+ COALESCE(1) */ id + copy * 4000, src, dst, ts, kind, memo"
+                + " FROM hops, range(1, 6) AS copies(copy)");
+        replaceAccounts();
+        String earlier = PATHS.replace("hops", "hops VERSION AS OF " + latest());
+        layoutRowsOfANight();
+        sql("DELETE FROM hops WHERE id < %d AND id %% 4 = 0".formatted(DAY));
+        layoutRowsOfANight(PATHS + " UNION ALL " + earlier);
+        assertEquals(3, standing().definition().tables().size());
+        assertEquals(pairwise(earlier), overTheLayout(earlier));
+        assertEquals(pairwise(PATHS), overTheLayout(PATHS));
+
+        replaceAccounts();
+        long laidOut = layoutRowsOfANight();
+        assertEquals(pairwise(PATHS), overTheLayout(PATHS));
+        assertEquals(1000, laidOut);
+    }
+
     /** The first steps take each kind in turn. */
     private String change(int step, long firstVersion) {
         long id = random.nextLong((long) days * DAY);

@@ -22,16 +22,28 @@ private[layout] final class Donation private (
 
 private[layout] object Donation {
 
-  /** None unless the definition was made from some of the donor's tables, and has its shards. */
+  /**
+   * None unless the definition was made from some of the donor's tables, and has its shards. The donor may have several versions
+   * of a table. One that is kept is not merged again, and each has one heir, since a merge gives up the shards that it has read.
+   */
   def of(donor: ClusterLayout, definition: LayoutDefinition): Option[Donation] = {
     val (own, theirs) = (definition.spec, donor.definition.spec)
-    val sources = for {
+    val pairs = for {
       (table, number) <- definition.tables.zipWithIndex
       (earlier, earlierNumber) <- donor.definition.tables.zipWithIndex
-      merge = table.merge.filter(own => own.earlierScan == earlier.scan.id && own.copies == table.copies.keys.size)
-      if (earlier eq table) || merge.isDefined
-    } yield (number -> earlierNumber, merge.filterNot(_.changesNothing).map(number -> _))
+    } yield (table, earlier, number -> earlierNumber)
+    val kept = pairs.collect {
+      case (table, earlier, numbers) if earlier eq table => numbers -> Option.empty[TableMerge]
+    }
+    val merged = for {
+      (table, earlier, numbers) <- pairs
+      merge <- table.merge if merge.earlierScan == earlier.scan.id && merge.copies == table.copies.keys.size
+    } yield numbers -> Option.unless(merge.changesNothing)(merge)
+    val sources = (kept ++ merged).distinctBy { case ((number, _), _) => number }.distinctBy {
+      case ((_, earlierNumber), _) => earlierNumber
+    }
+    val merges = sources.collect { case ((number, _), Some(merge)) => number -> merge }
     Option.when(sources.nonEmpty && own.shards == theirs.shards && own.heavyKeys.sameElements(theirs.heavyKeys))(
-      new Donation(donor, sources.map(_._1).toMap, sources.flatMap(_._2).toMap))
+      new Donation(donor, sources.map(_._1).toMap, merges.toMap))
   }
 }
