@@ -20,6 +20,7 @@ import hypercube.store.TableDraft;
 import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
+import hypercube.store.table.TableTraits;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -185,7 +186,9 @@ final class ChangeProcedures {
 
     private static ProcedureResult compact(ProcedureCall call) throws ParseException {
         return change(call, "COMPACT " + call.text("name"), named(call), true, draft -> {
-            if (draft.found().filter(found -> found.traits().view() == null).isEmpty()) {
+            if (draft.found()
+                    .filter(found -> found.traits().kind() == TableTraits.Kind.TABLE)
+                    .isEmpty()) {
                 throw call.bad("name", "must be that of a table, which %s is not".formatted(draft.name()));
             }
             draft.compact(call.session());

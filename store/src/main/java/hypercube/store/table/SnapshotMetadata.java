@@ -73,11 +73,11 @@ public final class SnapshotMetadata {
         this.verifier = new DataFileVerifier(disk, checksums);
     }
 
-    /** @param predecessor its files must outlast the new snapshot's publication, as those of the latest version do */
     boolean areOnHdfs() {
         return disk.isHdfs();
     }
 
+    /** @param predecessor its files must outlast the new snapshot's publication, as those of the latest version do */
     public Snapshot write(String folder, SnapshotContents table, Optional<Snapshot> predecessor) throws IOException {
         List<FileList> earlier = predecessor.isEmpty() ? List.of() : listsOf(predecessor.get(), table.schema());
         Schema schema = IcebergSchema.of(table.schema());
