@@ -11,3 +11,6 @@
 **Test.** `ChangingExecutorsTest.networkBytesCountTheCopiesOfStoredRows` and `networkBytesCountWhatFailedTasksHadFetched`.
 
 **Cost.** None. Broadcasts were [mended later](broadcast-bytes-uncompressed.md).
+
+**The tasks' code** was left out too, as `network-bytes-too-low`. It is a broadcast, which executors fetch from each other, and is most of what a tiny grid sends. `TaskCode` sees each launch on its way to Spark's scheduler,
+since no listener hears of that broadcast, and the ledger counts it once for each executor of a stage but the first. `test_network_bytes` holds the figure against the kernel's. The commands that executors relay down their tree are still left out.

@@ -18,6 +18,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [A line that is a valid payment is saved](csv-summary-rows.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
 - [Bounds from the layout's degrees](degree-bounds.md)
+- [Tighter bounds, and why a staged query's is still loose](tighter-bounds.md)
 - [Leaving joins to Spark](doing-no-harm.md)
 - [Equal queries run once](equal-queries.md)
 - [Facts: what the shards work out once for all queries](facts.md)

@@ -23,7 +23,11 @@ and the third that a loss may need. The query's bound then leaves the block out,
 If an input is computed, the block's estimate is only its charge, and the query's bound has the rest. If the figure over plain tables is over 16 times the likely rows, the block gets a grid.
 
 **A fork that came back.** The fault suite found a join of three plain tables that was told a bound: one lookup had been folded into its hop, as a join before the block. So on a cluster, hops are folded only where an input is computed.
-To lift that, the block's estimate must take those lookups in, as that of probes does.
+**It is lifted for lookups that move no row** (`InPlaceJoins`): all those of a single cell, and those of a grid whose two sides lie in one shard. Such a lookup is a part of its atom's scan, so the block is counted first, and its estimate stays exact.
+That folds 8 of the 156 such blocks of three small nights, one of them only in part. Four layered queries that have one took 4.7, 4.2 and 4.2 s of the executors' CPU, against 5.0, 4.7 and 4.8 s, in turns on a warm cluster. The fold ran second each time, which favours it.
+
+**A grid over plain tables still folds no lookup that needs a copy,** which cost two of those blocks, and will cost more at full size. The copy moves rows before the grid can count its own. To give the block a figure as probes have, it would have to reckon
+with a copy of each row for every executor, and so pass the limit of 16 times the likely rows on all but the smallest clusters.
 
 - The bound knows such a block by the identity of its top node. A tag would survive the optimiser, and might end up on a node that has more below it.
 - A plan that runs a second time is another statement, and gets a bound.
