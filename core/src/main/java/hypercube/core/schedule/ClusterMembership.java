@@ -35,8 +35,14 @@ final class ClusterMembership {
         return lost && !trusted.isEmpty() && !trusted.contains(executor);
     }
 
-    /** The executor itself if it is trusted, and otherwise one that is. */
+    /** The executor itself if it is trusted and not slow, and otherwise the best that there is. */
     String insteadOf(String executor) {
-        return distrusts(executor) ? trusted.iterator().next() : executor;
+        String safe = distrusts(executor) ? trusted.iterator().next() : executor;
+        return cluster.isSlow(safe)
+                ? trusted.stream()
+                        .filter(other -> !cluster.isSlow(other))
+                        .findFirst()
+                        .orElse(safe)
+                : safe;
     }
 }

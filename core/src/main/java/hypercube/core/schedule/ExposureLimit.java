@@ -44,8 +44,11 @@ record ExposureLimit(JoinStageScheduler.ClusterView cluster, RetryBudget budget,
         if (!mayFetch(executor)) {
             return true;
         }
+        if (cluster.isSlow(executor) && cluster.executors().stream().anyMatch(this::canStandIn)) {
+            return true;
+        }
         if (budget.covers(executor, group)) {
-            return cluster.isSlow(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
+            return false;
         }
         // Once a loss has used up so much of the budget that it cannot cover another, speed comes first.
         return (!membership.hasLost() || budget.coversAnyLoss()) && anotherIsCovered(group);
@@ -65,9 +68,11 @@ record ExposureLimit(JoinStageScheduler.ClusterView cluster, RetryBudget budget,
         return !membership.distrusts(executor) || budget.coversTheRest(executor);
     }
 
-    private boolean isFreshAndFit(String executor) {
-        return !budget.accounting().exposed().contains(executor)
-                && !cluster.isSlow(executor)
-                && !membership.distrusts(executor);
+    /** Whether it may take a slow executor's group. One that has rows already may only if no cover is left to keep. */
+    private boolean canStandIn(String executor) {
+        return !cluster.isSlow(executor)
+                && !membership.distrusts(executor)
+                && (!budget.accounting().exposed().contains(executor)
+                        || membership.hasLost() && !budget.coversAnyLoss());
     }
 }

@@ -100,6 +100,10 @@ record RetryBudget(
         return beyondCover() >= 0;
     }
 
+    boolean coversLossOf(String executor) {
+        return costOfLosing(accounting.exposure(executor)) <= afterOrphans();
+    }
+
     /** Whether any loss would still be covered once this executor's rows had been fetched again. */
     boolean coversAnotherLossAfter(String executor) {
         return beyondCover() >= 2 * accounting.exposure(executor);

@@ -47,12 +47,13 @@ final class StragglerFilter implements JoinStageScheduler.ClusterView {
         if (!waitsForSlow || othersWorkedMillis < 0) {
             othersWorkedMillis = millis();
         }
-        if (straggler != null || !waitsForSlow || seenSlow.containsAll(executors) || !budget.coversAnyLoss()) {
+        if (straggler != null || !waitsForSlow || seenSlow.containsAll(executors)) {
             return List.of();
         }
         Optional<String> chosen = working.stream()
                 .map(TaskAttemptState::executor)
                 .sorted()
+                .filter(budget::coversLossOf)
                 .filter(executor -> millis() - othersWorkedMillis
                         >= (budget.coversAnotherLossAfter(executor) ? WAIT_MILLIS : UNCOVERED_WAIT_MILLIS))
                 .findFirst();
