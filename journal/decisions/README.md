@@ -61,6 +61,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Ordering the passes](ordering-the-passes.md)
 - [Placement that is ours](placement.md)
 - [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
+- [Racks](racks.md)
 - [A lost or slow machine costs its own shards](recovery-by-shard.md)
 - [Reduce, then join](reduce-then-join.md)
 - [An exchange that grows as the square root of the cluster](relaying.md)

@@ -41,6 +41,9 @@ Running them twice would need a way to take back rows that a task has already ha
 
 That spends the budget's cover, so it needs three things. A pass must have shown the executor to be very slow, since a heavy cell looks the same from inside a round. Nobody else may be working. And the round must have waited for 10 s, or for a minute if a further loss would then be uncovered.
 
+A simulation of a slow machine *and* a lost one then ran for over an hour in 5 rounds of 2,500. The lost work had landed on the slow machine, since after a loss nothing looked at speed. Now it goes to another.
+One round remained, because a recall at first asked that any loss be covered. It needs only the straggler's.
+
 ## Processors that differ
 
 Speeds were taken against the median member, and nobody counted as faster. So where 60% of the machines have half the speed, no shard moved. They are now taken against the fastest third.
@@ -50,4 +53,4 @@ By arithmetic, a pass on 250 such machines then takes as long as 12 shards on a 
 
 - A machine whose processors are starved, but which wakes a sleeping thread at once, shows no pauses. It only gets fewer shards.
 - A paused DataNode still slows the writes that reach it.
-- The tests of begun slices are simulations. None has stopped a real task.
+- A join knows an executor to be slow only from a grid's pass of the last minute. One that slows down later keeps its begun slices, unless it is being paused.
