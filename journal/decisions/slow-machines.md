@@ -41,7 +41,7 @@ Running them twice would need a way to take back rows that a task has already ha
 
 That spends the budget's cover, so it needs three things. A pass must have shown the executor to be very slow, since a heavy cell looks the same from inside a round. Nobody else may be working. And the round must have waited for 10 s, or for a minute if a further loss would then be uncovered.
 
-A simulation of a slow machine *and* a lost one then ran for over an hour in 5 rounds of 2,500. The lost work had landed on the slow machine, since after a loss nothing looked at speed. Now it goes to another.
+A simulation of a slow machine *and* a lost one then ran for over an hour in 5 rounds of 3,000. The lost work had landed on the slow machine, since after a loss nothing looked at speed. Now it goes to another.
 One round remained, because a recall at first asked that any loss be covered. It needs only the straggler's.
 
 ## Processors that differ
