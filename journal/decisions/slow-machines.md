@@ -34,6 +34,8 @@ A withdrawn executor is replaced and not taken back, since much code relies on a
 
 Each crawling executor was withdrawn, and no other. The layout was mended 0.5 s later. It takes two pauses to be sure, so a crawling machine still costs up to 2 s more than a killed one, and less than one that loses power.
 
+`faults/run layered --seed 3 --machines 4 --kinds crawl_executor --faults 3` kept every promise. Each executor was withdrawn within 3 s, and had been replaced before the next.
+
 ## The slices that it has begun
 
 Help reaches only the slices that wait. Those that an attempt has taken are part of its output, so one simulated night in 4,000 waited for hours.
