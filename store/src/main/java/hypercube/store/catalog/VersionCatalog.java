@@ -194,9 +194,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
             // Within a view or a SQL function, SQLConf.get() has only the settings that Spark captured with it.
             return choose(SparkSession.active().sessionState().conf()).map(QueryVersionPins::cover);
         }
-        try (VersionPin pin = store.pin(settled.get())) {
-            return Optional.of(pin.version());
-        }
+        return Optional.of(VersionScope.read(store, settled.get()));
     }
 
     LoadVersion versionForQuery() {

@@ -1,5 +1,10 @@
 package hypercube.store.catalog;
 
+import hypercube.store.Store;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionPin;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 
@@ -13,13 +18,19 @@ public final class VersionScope implements AutoCloseable {
     private static final String PROPERTY = "hypercube.request.version";
     private static final String UNSETTLED = "";
 
+    private static final ThreadLocal<VersionScope> INNERMOST = new ThreadLocal<>();
+
     private final SparkContext spark;
     private final String outer;
+    private final VersionScope outerScope = INNERMOST.get();
+    private final Map<Store, LoadVersion> versionsRead = new HashMap<>();
+    private boolean isClosed;
 
     private VersionScope(SparkContext spark, String version) {
         this.spark = spark;
         this.outer = spark.getLocalProperty(PROPERTY);
         spark.setLocalProperty(PROPERTY, version);
+        INNERMOST.set(this);
     }
 
     /** Begins a request on this thread, which must also be the one to close it. */
@@ -33,6 +44,9 @@ public final class VersionScope implements AutoCloseable {
 
     /** Lets this thread's request choose its version anew, because it has itself made or asked for another. */
     public static void unsettle(SparkContext spark) {
+        for (VersionScope scope = INNERMOST.get(); scope != null; scope = scope.outerScope) {
+            scope.versionsRead.clear();
+        }
         if (spark.getLocalProperty(PROPERTY) != null) {
             spark.setLocalProperty(PROPERTY, UNSETTLED);
         }
@@ -45,6 +59,19 @@ public final class VersionScope implements AutoCloseable {
                 .map(Long::valueOf);
     }
 
+    /** A plan looks its tables up many times, and the request's own thread asks the disk only for the first. */
+    static LoadVersion read(Store store, long number) {
+        Optional<VersionScope> scope = Optional.ofNullable(INNERMOST.get()).filter(own -> !own.isClosed);
+        return scope.map(own -> own.versionsRead.get(store))
+                .filter(known -> known.number() == number)
+                .orElseGet(() -> {
+                    try (VersionPin pin = store.pin(number)) {
+                        scope.ifPresent(own -> own.versionsRead.put(store, pin.version()));
+                        return pin.version();
+                    }
+                });
+    }
+
     /** Does nothing unless this thread has a request whose version is still to be chosen. */
     static void settle(SparkContext spark, long version) {
         if (UNSETTLED.equals(spark.getLocalProperty(PROPERTY))) {
@@ -55,5 +82,7 @@ public final class VersionScope implements AutoCloseable {
     @Override
     public void close() {
         spark.setLocalProperty(PROPERTY, outer);
+        isClosed = true;
+        INNERMOST.set(outerScope);
     }
 }

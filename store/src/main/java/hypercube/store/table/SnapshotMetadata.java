@@ -3,8 +3,12 @@ package hypercube.store.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
@@ -12,6 +16,7 @@ import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.collections4.map.LRUMap;
@@ -64,7 +70,8 @@ public final class SnapshotMetadata {
     /** Those of the snapshots in {@link #contents}, by their names. */
     private final Map<String, FileList> lists = new MapMaker().weakValues().makeMap();
 
-    private final Map<String, Map<String, String[]>> hosts = Collections.synchronizedMap(new LRUMap<>(CACHED_FOLDERS));
+    private final Cache<String, Map<String, String[]>> hosts =
+            CacheBuilder.newBuilder().maximumSize(CACHED_FOLDERS).build();
 
     public SnapshotMetadata(StoreDisk disk, VersionHistory history) {
         this.disk = disk;
@@ -218,12 +225,17 @@ public final class SnapshotMetadata {
     public String[] hostsOf(SnapshotContents.File file) throws IOException {
         Path path = new Path(file.name());
         String folder = path.getParent().toString();
-        Map<String, String[]> inFolder = hosts.get(folder);
-        if (inFolder == null) {
-            inFolder = disk.hosts(folder);
-            hosts.put(folder, inFolder);
+        try {
+            // Scans that are planned together wait for one listing.
+            return hosts.get(folder, () -> disk.hosts(folder)).getOrDefault(path.getName(), new String[0]);
+        } catch (ExecutionException | UncheckedExecutionException failed) {
+            if (!(failed.getCause() instanceof InterruptedIOException)) {
+                Throwables.throwIfUnchecked(failed.getCause());
+                throw (IOException) failed.getCause();
+            }
+            // The listing may have been another thread's.
+            return disk.hosts(folder).getOrDefault(path.getName(), new String[0]);
         }
-        return inFolder.getOrDefault(path.getName(), new String[0]);
     }
 
     /** The lists that a successor with these columns may share. */
