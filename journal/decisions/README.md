@@ -10,6 +10,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Changing tables](changing-tables.md)
 - [A feed that runs for ever](a-feed.md)
 - [The cluster as a value, and magnified data](cluster-model.md)
+- [A cluster's cold start](warming-up.md)
 - [A cluster's fixed costs](a-clusters-fixed-costs.md)
 - [The cold start of a night](cold-start.md)
 - [Keys that collide](colliding-keys.md)

@@ -53,3 +53,4 @@ We infer that this looks up a NameNode's host name under a lock that all calls s
 ## What is left
 
 The first result still comes after 40 to 48 s, against an aim of 10, and a securities query costs the gateways 0.84 s without magnifying. `bench/run gateway` was not run again.
+[warming-up.md](warming-up.md) goes on from here.
