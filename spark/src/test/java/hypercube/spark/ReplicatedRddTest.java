@@ -1,22 +1,30 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.Serializable;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.hypercube.StoredBlock;
+import org.apache.spark.storage.hypercube.UnlistedBlocks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag;
 import scala.runtime.BoxedUnit;
 
 @Tag("slow")
@@ -47,10 +55,38 @@ class ReplicatedRddTest {
             Eventually.holds("a second has come", () -> scheduler.locations().size() == 2);
 
             var stored = store(context);
+            assertADownloadGoesWithItsTask(JavaSparkContext.fromSparkContext(context));
             assertTrue(context.killExecutor("0"));
             Eventually.holds("the first is gone", () -> !scheduler.locations().contains("0"));
             assertEquals(ROWS, stored.collect());
         }
+    }
+
+    /** A block of unknown size comes through a file. Four tasks at once take the slots of both executors. */
+    private static void assertADownloadGoesWithItsTask(JavaSparkContext context) {
+        int rdd = context.sc().newRddId();
+        ClassTag<Integer> kind = ClassTag.apply(Integer.class);
+        var tasks = context.parallelize(List.of(0, 1, 2, 3), 4);
+        var holders = tasks.map(number -> {
+                    StoredBlock.put(
+                            UnlistedBlocks.name(rdd, number, true), CollectionConverters.asScala(ROWS.iterator()), kind);
+                    return SparkEnv.get().executorId();
+                })
+                .collect()
+                .toArray(String[]::new);
+        assertEquals(2, Stream.of(holders).distinct().count());
+        var read = tasks.map(any -> IntStream.range(0, holders.length)
+                .map(number -> new StoredBlock(
+                                UnlistedBlocks.name(rdd, number, true),
+                                CollectionConverters.asScala(List.of(holders[number])).toSeq(),
+                                Long.MAX_VALUE)
+                        .read(kind)
+                        .get()
+                        .size())
+                .sum());
+        assertEquals(Collections.nCopies(4, 4 * ROWS.size()), read.collect());
+        var left = tasks.map(any -> SparkEnv.get().blockManager().diskBlockManager().getAllFiles().mkString(" "));
+        left.collect().forEach(files -> assertFalse(files.contains("temp_local"), files));
     }
 
     private static JavaRDD<Integer> store(SparkContext context) {

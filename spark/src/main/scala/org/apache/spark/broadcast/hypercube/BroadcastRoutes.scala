@@ -53,11 +53,13 @@ object BroadcastRoutes {
   private final class Delivered[T: ClassTag](torrent: Broadcast[T], pieces: Int, courier: Courier)
       extends Broadcast[T](torrent.id) {
 
-    /** False in every copy but the driver's, which has the pieces. */
+    /** False in a copy that has just been deserialised. */
     @transient @volatile private var isHere: Boolean = true
 
     override protected def getValue(): T = {
-      if (!isHere && SparkEnv.get.blockManager.getStatus(BroadcastBlockId(id)).isEmpty) courier.bring(id, pieces)
+      def blocks = SparkEnv.get.blockManager
+      if (!isHere && !blocks.blockManagerId.isDriver && blocks.getStatus(BroadcastBlockId(id)).isEmpty)
+        courier.bring(id, pieces)
       isHere = true
       torrent.value
     }

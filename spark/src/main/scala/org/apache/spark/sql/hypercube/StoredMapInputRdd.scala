@@ -25,7 +25,8 @@ import org.apache.spark.storage.{BlockId, RDDBlockId, StorageLevel}
 final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], columns: Int) extends RDD[InternalRow](rows) {
   context.cleaner.foreach(_.registerRDDForCleanup(this))
 
-  private val executors = new SparkSchedulerState(context).executors
+  /** As of its stage's latest start. A DataFrame may outlive them, and their ports may then be others'. */
+  @volatile private var executors: Set[String] = Set.empty
 
   /** Goes up whenever a shuffle below has come out otherwise, since what was stored before then fits none of its rows. */
   @volatile private var generation = 0
@@ -45,6 +46,7 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
   /** Spark's scheduler serializes the RDD for each attempt at its stage, and has no other hook for that moment. */
   private def writeObject(out: ObjectOutputStream): Unit = {
     for (stage <- StartingMapStage.of(this)) {
+      executors = new SparkSchedulerState(context).executors
       stage.noticeChangedOutputs()
       val latest = stage.inputChecksums
       if (inputChecksums.exists(_ != latest)) {
@@ -63,7 +65,10 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
   }
 
   /** For the first writing of its shuffle by a job with results, which must read no shuffle that has checksums. */
-  def beginOutsideAStage(): Unit = if (inputChecksums.isEmpty) inputChecksums = Some(Nil)
+  def beginOutsideAStage(): Unit = if (inputChecksums.isEmpty) {
+    executors = new SparkSchedulerState(context).executors
+    inputChecksums = Some(Nil)
+  }
 
   private def cachesAbove: Seq[RDD[_]] = context.getPersistentRDDs.values.toSeq.filter { cache =>
     Lineage.of(cache).contains(this) && StoredMapInputRdd.missingBlocks(cache) < cache.getNumPartitions

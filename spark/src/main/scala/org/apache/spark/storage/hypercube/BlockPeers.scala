@@ -5,9 +5,11 @@ import scala.concurrent.duration._
 import scala.reflect.{classTag, ClassTag}
 import scala.util.{Failure, Try}
 
-import org.apache.spark.SparkEnv
+import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.internal.Logging
 import org.apache.spark.internal.config.MAX_REMOTE_BLOCK_SIZE_FETCH_TO_MEM
+import org.apache.spark.network.shuffle.{DownloadFile, DownloadFileManager}
+import org.apache.spark.network.util.TransportConf
 import org.apache.spark.rpc.RpcEndpointRef
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.IsExecutorAlive
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
@@ -53,7 +55,7 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
   /** A dead holder is not tried, since a machine without power refuses no connection. */
   private[hypercube] def fetch[T: ClassTag](block: StoredBlock): Option[Iterator[T]] = {
     val isLarge = block.bytes > blocks.conf.get(MAX_REMOTE_BLOCK_SIZE_FETCH_TO_MEM)
-    val files = if (isLarge) blocks.remoteBlockTempFileManager else null
+    val files = if (isLarge) filesOf(TaskContext.get()) else null
     block.holders.iterator
       .filter(holder => holder != blocks.executorId && isAlive(holder))
       .flatMap(holder => find(Seq(holder)))
@@ -66,12 +68,25 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
       .map(data => blocks.serializerManager.dataDeserializeStream(block.name, data.createInputStream())(classTag[T]))
   }
 
+  /** Spark would delete a download only when the collector has found it unused. */
+  private def filesOf(task: TaskContext): DownloadFileManager = new DownloadFileManager {
+    override def createTempFile(conf: TransportConf): DownloadFile = {
+      val file = blocks.remoteBlockTempFileManager.createTempFile(conf)
+      Option(task).foreach(_.addTaskCompletionListener[Unit](_ => file.delete(): Unit))
+      file
+    }
+
+    override def registerTempFileToClean(file: DownloadFile): Boolean =
+      blocks.remoteBlockTempFileManager.registerTempFileToClean(file) && Option(task).forall(!_.isCompleted())
+  }
+
   /** The peer keeps the bytes as they come, since few copies are ever read. */
   private def upload(block: RDDBlockId, peer: BlockManagerId): Boolean = blocks.getLocalBytes(block).exists { data =>
     try {
       val infos = blocks.blockInfoManager
       val bytes = new BlockManagerManagedBuffer(infos, block, data, dispose = false, unlockOnDeallocate = false)
-      val (level, kind) = (StorageLevel.MEMORY_AND_DISK_SER, infos.get(block).get.classTag)
+      val level = StorageLevel.MEMORY_AND_DISK_SER
+      val kind: ClassTag[_] = infos.get(block).get.classTag
       val sent = attempt(s"copy $block to", peer) {
         blocks.blockTransferService.uploadBlockSync(peer.host, peer.port, peer.executorId, block, bytes, level, kind)
       }
