@@ -30,9 +30,9 @@ The profiler counted the calls of Spark's RPC by their callers, on one executor 
 | Asking where a cached block is, before computing it | 15.0 | 0 | `KeptInputRdd` |
 | Asking for peers, before each copy | 5.9 | 0 | One partner |
 | Grants for a heavy key's rows | 8.3 | 3.0 | Counting all shards at once |
-| Reports of fetched bytes | 18.1 | 20.0 | A lane's go with its job's answer |
+| Reports of fetched bytes | 18.1 | 20.0, and then under 0.2 on 9 executors | A lane's go with its job's answer |
 | The gateway's removals of broadcasts, shuffles and stages | 4.6 | 0 | `BlockSweeper`, and the tree |
-| **TCP segments of a query, on all 6** | **2,331** | **998** | |
+| **TCP segments of a query, on all 6** | **2,331** | **998** | All but the last change to the reports. With it, 396 on 3 executors and 678 on 9 |
 
 ### Stored rows
 
@@ -61,7 +61,7 @@ A test of four executors shows that no connection then crosses their square. **N
 ## Who still launched tasks
 
 Two stages had 256 of one night's 438 tasks. **We guessed that they were checksummed shuffles, and let lanes write those. The count did not move.** The change is kept, since nothing reads a shuffle before it is whole, so it is safe.
-The real cause was a `ROLLUP`: its total for an empty input is one constant partition, and one partition that lanes could not take sent the whole stage to Spark. Now only that partition goes.
+The real cause was a `ROLLUP`: its total for an empty input is one constant partition, and one partition that lanes could not take sent the whole stage to Spark. Now only that partition goes. That night went from 10.9 tasks for each query to 4.4 on 3 executors and 5.0 on 9.
 
 ## The varied night on 250 machines
 
@@ -73,6 +73,31 @@ That run, of `9eabf64f`, cost the gateway 0.8 s and 15 tasks for each query. Its
 | Serialising a grid's map outputs for each executor, and searching them at each request | 4.4% | Once for each version, and only after a loss |
 | A table's newest version, from all its files, at each look at the table | 4.6% | Not changed here |
 | TLS handshakes with DataNodes and supervisors | 6.8% | Not changed here |
+
+Their gain has not been measured. Nor has that of naming classes in messages without their fields, or of one stream and one set of accumulators for all of an executor's lanes.
+
+## Securities on 250 machines
+
+The same 40 queries ran on 3 and on 9 executors at `775127c8`, once each, as the second night of their JVMs. Planning took the same time in both, so they can be compared.
+
+| For each query, ms | 3 executors | 9 | For each further executor | 250, by extrapolation |
+|---|--:|--:|--:|--:|
+| Planning | 213 | 215 | | 215 |
+| Messages, wide jobs, Spark's scheduler | 86 | 121 | 5.8 | |
+| Of that, heartbeats: 2.2 a second and executor, at 0.29 ms | 3 | 12 | | 25, in a query's 0.15 s of the night |
+| The rest of it | 83 | 109 | 4.3 | 1,150 |
+| Compilers and collector | 312 | 347 | | 150, about as in the varied night's 2,000 queries |
+| The watching client, and other | 179 | 222 | | 20, at 0.12 cores |
+| **All** | 789 | 904 | | **about 1,550** |
+
+Before, 53 messages for each executor grew with the cluster, at 0.29 ms each, and jobs took up to 5 ms more. That is 20 ms for each executor, and 5.4 s at 250.
+**So the estimate has fallen from 5.4 s to 1.5, and the aim of 0.8 is missed.** It rests on a difference of 26 ms between two runs in cold code on a crowded machine, so it may be wrong by a factor of two either way.
+Tasks did not grow from 3 executors to 9. At full size they are the grids' own, which only a real run can count. No securities night has run on real machines since these changes.
+
+## Under faults
+
+`faults/run stored --seed 7 --faults 4`, with `directPeers=0`, gave 140 right results through four double losses, and broke one promise: seven temporary files outlived their queries.
+A kept input that is read from another executor comes through a file, which Spark deletes only when the collector has found it. That was found by reading the code. The file now goes with its task.
 
 ## What is left
 

@@ -69,7 +69,9 @@ class ReplicatedRddTest {
         var tasks = context.parallelize(List.of(0, 1, 2, 3), 4);
         var holders = tasks.map(number -> {
                     StoredBlock.put(
-                            UnlistedBlocks.name(rdd, number, true), CollectionConverters.asScala(ROWS.iterator()), kind);
+                            UnlistedBlocks.name(rdd, number, true),
+                            CollectionConverters.asScala(ROWS.iterator()),
+                            kind);
                     return SparkEnv.get().executorId();
                 })
                 .collect()
@@ -78,14 +80,16 @@ class ReplicatedRddTest {
         var read = tasks.map(any -> IntStream.range(0, holders.length)
                 .map(number -> new StoredBlock(
                                 UnlistedBlocks.name(rdd, number, true),
-                                CollectionConverters.asScala(List.of(holders[number])).toSeq(),
+                                CollectionConverters.asScala(List.of(holders[number]))
+                                        .toSeq(),
                                 Long.MAX_VALUE)
                         .read(kind)
                         .get()
                         .size())
                 .sum());
         assertEquals(Collections.nCopies(4, 4 * ROWS.size()), read.collect());
-        var left = tasks.map(any -> SparkEnv.get().blockManager().diskBlockManager().getAllFiles().mkString(" "));
+        var left = tasks.map(any ->
+                SparkEnv.get().blockManager().diskBlockManager().getAllFiles().mkString(" "));
         left.collect().forEach(files -> assertFalse(files.contains("temp_local"), files));
     }
 
