@@ -61,6 +61,7 @@ public final class LayoutStorage implements AutoCloseable {
     private final Set<LayoutStorage> sharers = ConcurrentHashMap.newKeySet();
 
     private volatile long checksum;
+    private volatile boolean hasHadPartInFiles;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<UncheckedIOException> damage = new CompletableFuture<>();
 
@@ -98,8 +99,9 @@ public final class LayoutStorage implements AutoCloseable {
         return fileBytes / (Long.BYTES + MappedWords.checksumBytes(Long.BYTES)) * Long.BYTES;
     }
 
+    /** It may still hold once they are gone. It is asked for every shard that is read, so it looks at no part. */
     public boolean hasFiles() {
-        return !files.isEmpty() || parts.stream().anyMatch(LayoutStorage::hasFiles);
+        return !files.isEmpty() || hasHadPartInFiles;
     }
 
     /** Completes when a file is first found damaged, before the read that found it throws. */
@@ -130,6 +132,9 @@ public final class LayoutStorage implements AutoCloseable {
             part.sharers.add(this);
             parts.add(part);
         });
+        if (part.hasFiles()) {
+            hasHadPartInFiles = true;
+        }
         if (part.damage.isDone()) {
             damage.complete(part.damage.join());
         }
@@ -218,6 +223,7 @@ public final class LayoutStorage implements AutoCloseable {
 
     /** It writes and then maps, since a full disk would turn a write through a mapping into a signal. */
     private void moveToFile(List<StoredBytes> arrays) {
+        sharers.forEach(sharer -> sharer.hasHadPartInFiles = true);
         Path path = host.scratchFile();
         // Opening it for writing cuts it to nothing.
         files.put(path, () -> new FileOutputStream(path.toFile()).close());
