@@ -33,11 +33,14 @@ class Engine:
     def start_cluster(self, shape):
         """`shape` has `machines`, `cores` and `memory`. The last two may be None."""
         sizes = {"--machines": shape.machines, "--cores": shape.cores, "--memory": shape.memory}
+        self._forget_shards("machines/*/worker/layout")
         self.run("cluster", "up", *(word for pair in sizes.items() if pair[1] for word in pair))
 
     def start(self, *words, java_options=""):
         """Starts a command, for `finish` to wait for."""
         settings = self.settings if words[0] in ("query", "night") else []
+        if words[0] == "night":
+            self._forget_shards("layout")
         return self._launch(*words, *settings, *self.place, "--json", stdin=subprocess.DEVNULL, java_options=java_options)
 
     def finish(self, process):
@@ -80,6 +83,11 @@ class Engine:
 
     def is_late(self):
         return self.deadline is not None and time.monotonic() >= self.deadline
+
+    def _forget_shards(self, pattern: str) -> None:
+        """A new engine or cluster would begin from the shards that the last one has left in the home, and not be cold."""
+        for folder in Path(self.place[1]).glob(pattern) if "--home" in self.place[:1] else ():
+            shutil.rmtree(folder, ignore_errors=True)
 
     def _launch(self, *words, stdin, java_options=""):
         command = [str(word) for word in (self.launcher, *words)]

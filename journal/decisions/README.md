@@ -96,6 +96,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Publishing the files of a `df.write`](publishing-files.md)
 - [A standing layout, and seeks](standing-layout.md)
 - [Merging shards](merging-shards.md)
+- [Saved shards](saved-shards.md)
 - [Standing on Spark](standing-on-spark.md)
 - [Storing the layout](storing-the-layout.md)
 - [Telling a client that its connection is gone](stray-clients.md)

@@ -59,4 +59,3 @@ The first loan of memory would have been a whole bitmap for that scan, so it is 
 
 - The one pass of a lookup goes to every executor, although only one reads a shard.
 - A lookup that needs a column which the night did not reads the files.
-- Shards do not outlive their executors, and the embedded engine keeps none between commands.

@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,7 +35,17 @@ class StandingLayoutClusterTest {
         terminal = new Terminal(folder);
         terminal.write("batch/paths.sql", PATHS);
         try {
-            terminal.json("cluster", "up", "--machines", "3", "--cores", "2", "--memory", "1g");
+            terminal.json(
+                    "cluster",
+                    "up",
+                    "--machines",
+                    "3",
+                    "--cores",
+                    "2",
+                    "--memory",
+                    "1g",
+                    "--set",
+                    "scratch=" + folder.resolve("scratch"));
             terminal.json(
                     "query",
                     "CREATE TABLE hops AS SELECT id, id % 20000 AS src, id * 7 % 20000 AS dst FROM range(400000)");
@@ -45,21 +59,50 @@ class StandingLayoutClusterTest {
             layoutRowsOfANight(500);
 
             long version = replaceAccounts(250);
-            long dead = kill(process -> process.get("role").asText().equals("gateway")
-                    && process.get("leader").asBoolean());
-            while (terminal.json("cluster", "status").findValues("pid").stream()
-                    .anyMatch(pid -> pid.asLong() == dead)) {
-                Thread.sleep(200);
-            }
+            killTheGateway();
             awaitLayoutOf(version);
             assertTrue(terminal.run("cluster", "status").out().contains("layout of version " + version + ", "));
             JsonNode lookup = terminal.json("query", "SELECT id FROM hops WHERE src = 5");
             assertEquals(HOPS / ACCOUNTS, lookup.get("result_rows").asInt());
             assertEquals(1, lookup.at("/reduction/passes").asInt(), lookup::toString);
             assertEquals(2 * HOPS + ACCOUNTS, layoutRowsOfANight(250));
+
+            // The layout is now large enough to be kept in files, where the next gateway's executors find it.
+            version = terminal.json("query", "INSERT INTO hops SELECT id, -id, -id FROM range(400000, 500000)")
+                    .get("version")
+                    .asLong();
+            awaitLayoutOf(version);
+            assertEquals(2 * 100_000, layoutRowsOfANight(250));
+            while (!areAllShardsSaved(folder)) {
+                Thread.sleep(200);
+            }
+            killTheGateway();
+            assertEquals(0, layoutRowsOfANight(250));
         } finally {
             terminal.json("cluster", "down");
         }
+    }
+
+    private void killTheGateway() throws Exception {
+        long dead = kill(process -> process.get("role").asText().equals("gateway")
+                && process.get("leader").asBoolean());
+        while (terminal.json("cluster", "status").findValues("pid").stream().anyMatch(pid -> pid.asLong() == dead)) {
+            Thread.sleep(200);
+        }
+    }
+
+    /** Of two copies of the hops and one of the accounts. */
+    private static boolean areAllShardsSaved(Path folder) {
+        var shard = Pattern.compile("[0-9a-f]{32}\\.\\d+of(\\d+)\\.\\d");
+        var saved = Stream.of(folder.resolve("scratch").toFile().listFiles())
+                .flatMap(machine -> Stream.ofNullable(new File(machine, "worker/layout").list()))
+                .flatMap(Stream::of)
+                .distinct()
+                .map(shard::matcher)
+                .filter(Matcher::matches)
+                .toList();
+        return !saved.isEmpty()
+                && saved.size() == 3 * Integer.parseInt(saved.get(0).group(1));
     }
 
     private long replaceAccounts(int risks) throws Exception {

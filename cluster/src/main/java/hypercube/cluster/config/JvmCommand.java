@@ -69,7 +69,10 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         environment.put("SPARK_LOCAL_IP", context.machine().address());
         environment.put("SPARK_LOCAL_HOSTNAME", context.machine().address());
         if (role == DaemonRole.WORKER) {
-            environment.put("SPARK_LOCAL_DIRS", ShuffleFolder.of(context).toString());
+            var shuffle = ShuffleFolder.of(context);
+            environment.put("SPARK_LOCAL_DIRS", shuffle.toString());
+            environment.put(
+                    "HYPERCUBE_LAYOUT_FOLDER", shuffle.resolveSibling("layout").toString());
         }
         return process;
     }

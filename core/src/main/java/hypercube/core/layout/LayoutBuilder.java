@@ -5,7 +5,6 @@ import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.tile.ColumnarRows;
 import java.io.ByteArrayInputStream;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -83,11 +82,10 @@ public final class LayoutBuilder {
     /** The tables that need no building. */
     private final BitSet carried = new BitSet();
 
-    /** The shards that are inherited, by this member or another. */
-    private final BitSet inherited = new BitSet();
+    /** By table, the shards that are not sent, since their owners have them or get them whole. */
+    private final BitSet[] existing;
 
-    /** Those, and the shards that are shipped. */
-    private final BitSet existing = new BitSet();
+    private boolean isRepair;
 
     /**
      * @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers
@@ -112,6 +110,7 @@ public final class LayoutBuilder {
         this.threads = pool.newAccount();
         this.storage = storage;
         this.host = host;
+        this.existing = Stream.generate(BitSet::new).limit(spec.tables().size()).toArray(BitSet[]::new);
         this.shards = spec.tables().stream()
                 .map(table -> new KeyedShard[table.copies()][assignment.count(exchange.self())])
                 .toArray(KeyedShard[][][]::new);
@@ -127,9 +126,15 @@ public final class LayoutBuilder {
         return managedBytes / 3;
     }
 
-    /** Takes a table as it is. Every member must do this for the same tables, before it builds. */
-    public void carry(int table, CarriedTable earlier) {
-        carried.set(table);
+    /**
+     * Takes a table as it is. Every member must do this for the same tables, before it builds.
+     *
+     * @param missing the shards that their owners lack, and that are to be built
+     */
+    public void carry(int table, CarriedTable earlier, BitSet missing) {
+        carried.set(table, missing.isEmpty());
+        existing[table].set(0, spec.shards());
+        existing[table].andNot(missing);
         shards[table] = earlier.shards;
         parts[table] = earlier.parts;
     }
@@ -156,19 +161,22 @@ public final class LayoutBuilder {
      * @param shipped those that a member has, and another is to get
      */
     public CompletableFuture<LocalLayout> build(Optional<LocalLayout> earlier, BitSet kept, BitSet shipped) {
-        inherited.or(kept);
-        existing.or(kept);
-        existing.or(shipped);
+        isRepair = !kept.isEmpty() || !shipped.isEmpty();
         int[] wanted = IntStream.range(0, shards.length)
                 .filter(table -> !carried.get(table))
                 .toArray();
         for (int table : wanted) {
-            IntStream.range(0, parts[table].length)
-                    .forEach(copy -> Arrays.setAll(
-                            parts[table][copy],
-                            place -> isInherited(place)
-                                    ? inherit(earlier.orElseThrow(), table, copy, place)
-                                    : storage.newPart()));
+            existing[table].or(kept);
+            existing[table].or(shipped);
+            for (int copy = 0; copy < parts[table].length; copy++) {
+                for (int place = 0; place < parts[table][copy].length; place++) {
+                    if (kept.get(assignment.shard(exchange.self(), place))) {
+                        parts[table][copy][place] = inherit(earlier.orElseThrow(), table, copy, place);
+                    } else if (parts[table][copy][place] == null) {
+                        parts[table][copy][place] = storage.newPart();
+                    }
+                }
+            }
         }
         var tables = IntStream.of(wanted)
                 .mapToObj(table -> build(table, earlier, shipped).whenComplete((built, failure) -> {
@@ -195,14 +203,6 @@ public final class LayoutBuilder {
         return exchange.sentBytes(operation);
     }
 
-    private boolean isInherited(int place) {
-        return inherited.get(assignment.shard(exchange.self(), place));
-    }
-
-    private boolean exists(int place) {
-        return existing.get(assignment.shard(exchange.self(), place));
-    }
-
     private LayoutStorage inherit(LocalLayout earlier, int table, int copy, int place) {
         int shard = assignment.shard(exchange.self(), place);
         LayoutStorage part = earlier.shareWith(storage, table, copy, shard);
@@ -213,14 +213,14 @@ public final class LayoutBuilder {
 
     /** Each step of a repair starts a new account, or it would wait behind the queries that run meanwhile. */
     private CompletableFuture<Void> forEach(int pieces, IntConsumer work) {
-        return (existing.isEmpty() ? threads : pool.newAccount()).forEach(pieces, work);
+        return (isRepair ? pool.newAccount() : threads).forEach(pieces, work);
     }
 
     private CompletableFuture<Void> build(int table, Optional<LocalLayout> earlier, BitSet shipped) {
         int[] leaving = earlier.stream()
                 .flatMapToInt(before -> shipped.stream().filter(before::holds))
                 .toArray();
-        int[] splits = existing.cardinality() == spec.shards() ? new int[0] : host.splits(table);
+        int[] splits = existing[table].cardinality() == spec.shards() ? new int[0] : host.splits(table);
         var built = CompletableFuture.<Void>completedFuture(null);
         for (int copy = 0; copy < shards[table].length; copy++) {
             int next = copy;
@@ -252,7 +252,7 @@ public final class LayoutBuilder {
                         mergeShard(table, copy, place, arrived.get(place));
                         return;
                     }
-                    if (!isInherited(place)) {
+                    if (shards[table][copy][place] == null) {
                         buildShard(table, copy, place, arrived.get(place));
                     }
                     if (copy + 1 < shards[table].length) {
@@ -312,7 +312,7 @@ public final class LayoutBuilder {
 
     private ParcelDealer dealer(int table, int copy, int origin) {
         PeerExchange.Step step = step(table, copy);
-        return new ParcelDealer(spec, origin, shard -> !existing.get(shard), (parcel, shard) -> {
+        return new ParcelDealer(spec, origin, shard -> !existing[table].get(shard), (parcel, shard) -> {
             stopIfBroken();
             exchange.post(assignment.owner(shard), step, parcel);
         });
@@ -320,7 +320,7 @@ public final class LayoutBuilder {
 
     private void buildShard(int table, int copy, int place, ParcelBuffer arrived) {
         shards[table][copy][place] = inWorkspace(arrived.buildingBytes.get(), () -> {
-            KeyedShard built = exists(place)
+            KeyedShard built = existing[table].get(assignment.shard(exchange.self(), place))
                     ? takeShipment(arrived)
                     : pack(
                             table,

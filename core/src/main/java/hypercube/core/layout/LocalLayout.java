@@ -4,6 +4,7 @@ import hypercube.core.query.Formula;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.TileBlockWriter;
+import hypercube.core.tile.WordHash;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
@@ -140,6 +141,15 @@ public final class LocalLayout {
                     return new ShardDigest(shardAt(place), rows, checksum);
                 })
                 .toList();
+    }
+
+    /** Those of all members add up to a number that depends only on the table's shards. */
+    public long checksum(int table) {
+        return IntStream.range(0, places())
+                .mapToLong(place -> Stream.of(parts[table])
+                        .mapToLong(copy -> copy[place].checksum())
+                        .reduce(shardAt(place), (before, next) -> WordHash.route(before + next)))
+                .sum();
     }
 
     boolean holds(int shard) {

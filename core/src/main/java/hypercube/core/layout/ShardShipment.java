@@ -3,6 +3,7 @@ package hypercube.core.layout;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
@@ -13,9 +14,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A finished shard on its way to another member, as it is packed, and in pieces that suit the exchange. */
+/** A finished shard as it is packed, on its way to a file, or to another member in pieces that suit the exchange. */
 final class ShardShipment {
     private static final int PIECE_BYTES = 1 << 19;
+    private static final ObjectInputFilter CLASSES = ObjectInputFilter.Config.createFilter(
+            "hypercube.core.layout.*;hypercube.core.query.Formula$Extent;java.lang.*;java.util.*;!*");
 
     private ShardShipment() {}
 
@@ -33,18 +36,34 @@ final class ShardShipment {
                 }
             }
         };
-        try (var out = new ObjectOutputStream(new BufferedOutputStream(cutter, PIECE_BYTES))) {
-            out.writeObject(shard);
+        try {
+            write(shard, new BufferedOutputStream(cutter, PIECE_BYTES));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
+    static void write(KeyedShard shard, OutputStream out) throws IOException {
+        var objects = new ObjectOutputStream(out);
+        objects.writeObject(shard);
+        objects.flush();
+    }
+
     static KeyedShard read(List<? extends InputStream> pieces) {
-        try (var in = new ObjectInputStream(new SequenceInputStream(Collections.enumeration(pieces)))) {
-            return (KeyedShard) in.readObject();
-        } catch (IOException | ClassNotFoundException failure) {
+        try {
+            return read(new SequenceInputStream(Collections.enumeration(pieces)));
+        } catch (IOException failure) {
             throw new IllegalStateException("A shard did not arrive as it was sent", failure);
+        }
+    }
+
+    static KeyedShard read(InputStream in) throws IOException {
+        var objects = new ObjectInputStream(in);
+        objects.setObjectInputFilter(CLASSES);
+        try {
+            return (KeyedShard) objects.readObject();
+        } catch (ClassNotFoundException | ClassCastException other) {
+            throw new IOException("It is no shard", other);
         }
     }
 }

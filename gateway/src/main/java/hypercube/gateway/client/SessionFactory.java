@@ -36,6 +36,9 @@ public final class SessionFactory {
                 .set(
                         GatewaySetting.STORE.key(),
                         home.toAbsolutePath().resolve("store").toString())
+                .setIfMissing(
+                        "spark.hypercube.layoutFolder",
+                        home.toAbsolutePath().resolve("layout").toString())
                 .setIfMissing("spark.master", "local[*]")
                 .setIfMissing("spark.driver.host", "127.0.0.1")
                 .setIfMissing("spark.driver.bindAddress", "127.0.0.1")

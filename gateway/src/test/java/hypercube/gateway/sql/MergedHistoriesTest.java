@@ -1,6 +1,7 @@
 package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
@@ -12,15 +13,23 @@ import hypercube.spark.Hypercube;
 import hypercube.spark.layout.ClusterLayout;
 import hypercube.spark.layout.LayoutCache;
 import hypercube.spark.layout.LayoutGeneration;
+import hypercube.spark.layout.StandingLayout;
 import hypercube.spark.runtime.DriverRuntime;
+import hypercube.store.PublishConditions;
+import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.table.TableTraits;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.AfterEach;
@@ -38,11 +47,13 @@ import org.junit.jupiter.api.io.TempDir;
 class MergedHistoriesTest {
     private static final int DAY = 2000;
     private static final int DAYS = 12;
+    private static final int SHARDS = 7;
 
     /** They make a fifth of the rows' key heavy, spread a table over several shards, and cut files into several splits. */
     private static final Map<String, String> SETTINGS = Map.of(
             "spark.hypercube.eager", "true",
-            "spark.hypercube.shards", "7",
+            "spark.hypercube.shards", "" + SHARDS,
+            "spark.hypercube.leastSavedRows", "1",
             "spark.sql.files.maxPartitionBytes", "16k",
             "spark.sql.shuffle.partitions", "4");
 
@@ -66,13 +77,7 @@ class MergedHistoriesTest {
 
     @Test
     void everyVersionsShardsAreThoseOfABuildingFromItsFiles() {
-        SETTINGS.forEach(System::setProperty);
-        session = (SparkSession) SessionFactory.embedded(home);
-        sql("CREATE TABLE hops AS " + nextDay());
-        while (days < DAYS) {
-            sql("INSERT INTO hops " + nextDay());
-        }
-        replaceAccounts();
+        begin();
         long firstVersion = latest();
         assertEquals(2 * DAYS * DAY + 1000, layoutRowsOfANight());
         assertEquals(1, standing().definition().spec().heavyKeys().length);
@@ -151,6 +156,100 @@ class MergedHistoriesTest {
         assertEquals(1000, laidOut);
     }
 
+    @Test
+    void aNewEngineBeginsFromTheSavedShardsAndBelievesNoneThatIsOldOrDamaged(@TempDir Path old) throws IOException {
+        begin();
+        var columns = session.range(0).schema();
+        VersionCatalog.of(session)
+                .change(
+                        TableName.parse("ada.notes"),
+                        PublishConditions.NONE,
+                        draft -> draft.create(columns, TableTraits.NONE));
+        sql("INSERT INTO ada.notes SELECT id FROM range(500)");
+        long whole = layoutRowsOfANight();
+        restart();
+        Path folder = home.resolve("layout");
+        assertEquals(0, nightFromFiles());
+        assertEquals(3 * SHARDS + 2, filesIn(folder, "").size());
+        FileUtils.copyDirectory(folder.toFile(), old.toFile());
+
+        sql("INSERT INTO hops " + nextDay());
+        sql("DELETE FROM hops WHERE id < " + DAY);
+        assertEquals(2 * DAY, nightFromFiles());
+
+        for (String harm : List.of("flip", "cut", "delete", "swap")) {
+            List<Path> second = filesIn(folder, "of7.1");
+            byte[] bytes = Files.readAllBytes(second.get(0));
+            switch (harm) {
+                case "flip" -> bytes[random.nextInt(bytes.length - 8)] ^= 4;
+                case "cut" -> bytes = Arrays.copyOf(bytes, bytes.length / 2);
+                default -> bytes = Files.readAllBytes(second.get(1));
+            }
+            Files.write(second.get(0), bytes);
+            if (harm.equals("delete")) {
+                Files.delete(second.get(0));
+            }
+            long moved = nightFromFiles();
+            assertTrue(moved > 0 && moved < whole / 4, harm + " moved " + moved);
+        }
+
+        FileUtils.cleanDirectory(folder.toFile());
+        FileUtils.copyDirectory(old.toFile(), folder.toFile());
+        assertEquals(2 * DAY, nightFromFiles(), "an older version is merged");
+
+        sql("UPDATE hops SET dst = 3 WHERE id = 3 * " + DAY);
+        Files.delete(filesIn(folder, "of7.1").get(0));
+        assertEquals(2 * DAYS * DAY, nightFromFiles(), "but not if a shard of it is missing");
+
+        for (Path description : filesIn(folder, ".description")) {
+            Files.writeString(description, "torn");
+        }
+        assertEquals(whole, nightFromFiles());
+        assertEquals(0, nightFromFiles());
+
+        layoutRowsOfANight("SELECT count(*) FROM hops a JOIN ada.notes n ON n.id = a.src");
+        assertEquals(2, standing().definition().tables().size());
+        restart();
+        assertEquals(1, filesIn(folder, ".description").size(), "an analyst's table is not saved");
+
+        FileUtils.deleteDirectory(folder.toFile());
+        Files.writeString(folder, "Nothing can be written below a file.");
+        assertEquals(whole, nightFromFiles());
+    }
+
+    /** The rows that a night moves in an engine that has no layout yet. It leaves another such engine. */
+    private long nightFromFiles() {
+        assertFalse(StandingLayout.existsIn(session.sparkContext()));
+        long moved = layoutRowsOfANight();
+        assertIsAsRebuilt(standing(), "from files");
+        assertEquals(pairwise(PATHS), overTheLayout(PATHS));
+        restart();
+        return moved;
+    }
+
+    private static List<Path> filesIn(Path folder, String suffix) throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void begin() {
+        SETTINGS.forEach(System::setProperty);
+        session = (SparkSession) SessionFactory.embedded(home);
+        sql("CREATE TABLE hops AS " + nextDay());
+        while (days < DAYS) {
+            sql("INSERT INTO hops " + nextDay());
+        }
+        replaceAccounts();
+    }
+
+    private void restart() {
+        session.stop();
+        session = (SparkSession) SessionFactory.embedded(home);
+    }
+
     /** The first steps take each kind in turn. */
     private String change(int step, long firstVersion) {
         long id = random.nextLong((long) days * DAY);
@@ -162,8 +261,7 @@ class MergedHistoriesTest {
             case 4 -> "INSERT INTO hops SELECT * FROM hops WHERE id %% 50 = %d".formatted(id % 50);
             case 5 -> "INSERT INTO accounts VALUES (%d, 1)".formatted(id);
             case 6 -> {
-                session.stop();
-                session = (SparkSession) SessionFactory.embedded(home);
+                restart();
                 yield "SELECT 'a restart'";
             }
             case 13 -> "CALL compact('hops')";

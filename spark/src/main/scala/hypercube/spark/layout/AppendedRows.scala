@@ -56,7 +56,7 @@ private[spark] object AppendedRows {
     val added = grown.rows - laidOut.table.rows
     val isSmall = added >= 0 && added <= laidOut.table.rows / MostOfTheTable
     for {
-      (before, now) <- laidOut.table.relation.zip(grown.relation) if isSmall && laidOut.table.isShapedLike(grown)
+      (before, now) <- laidOut.table.relation.zip(grown.relation) if isSmall && laidOut.table.shape == grown.shape
       // The earlier version cannot be read if it has expired.
       (version, files) <- Try(
         RowOrigins

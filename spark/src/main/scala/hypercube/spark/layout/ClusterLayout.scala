@@ -2,7 +2,7 @@ package hypercube.spark.layout
 
 import hypercube.core.tile.ColumnarRows
 import java.util.concurrent.{CompletableFuture, TimeUnit}
-import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong, AtomicReference}
 
 import scala.annotation.tailrec
 import scala.collection.concurrent.TrieMap
@@ -61,6 +61,10 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   /** Until the first building has taken it. */
   private var donation = Option.empty[Donation]
 
+  /** Likewise. */
+  private val savedLayout = new AtomicReference(Option.empty[SavedLayout])
+
+  @volatile private var isSaved = false
   @volatile private var underWay = Option.empty[LayoutGeneration]
   @volatile private var isAbandoned = false
 
@@ -74,6 +78,16 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val offered = Donation.of(donor, definition)
     synchronized { donation = offered }
     offered.isDefined
+  }
+
+  /** The same, from files. */
+  private[layout] def takeTablesFrom(saved: SavedLayout): Unit =
+    savedLayout.set(Some(saved).filter(_.tablesFor(definition).nonEmpty))
+
+  /** Says whether it is the one layout that the executors keep in files, in this generation and the later ones. */
+  private[layout] def keepSaved(isWanted: Boolean): Unit = {
+    isSaved = isWanted
+    if (isWanted) ready.foreach(_.save())
   }
 
   /** Lets the donor go, for a layout that may never be built. */
@@ -287,7 +301,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val executors = roster.choose(serving.executors)
     if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
       val building = unlimitedBuilding
-      val heir = buildOn(executors, Some(serving), None, building, isInBackground = false)
+      val heir = buildOn(executors, Some(serving), None, None, building, isInBackground = false)
       var isUsed = false
       change {
         isUsed = current.flatMap(built).contains(serving)
@@ -312,18 +326,20 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       tries: Int): LayoutGeneration = Try {
     val donor = offered.flatMap(_.donor.readyInTheEnd)
     val holders = predecessor.orElse(donor).toSeq.flatMap(_.executors).filter(roster.isSound)
+    val saved = savedLayout.getAndSet(None)
     val best = roster.choose(holders)
     // Executors that have come since get their shards by a review, which costs less than building all of them again.
-    val executors = donor.map(_.executors).filter(own => own.forall(best.contains)).getOrElse(best)
+    val executors =
+      donor.map(_.executors).filter(own => own.forall(best.contains)).getOrElse(saved.fold(best)(_.membersAmong(best)))
     if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
     val usable = offered.zip(donor.filter(_.executors == executors))
     if (usable.isEmpty) offered.foreach(_.close())
-    val generation = buildOn(executors, predecessor.filter(_.canBeInherited), usable, building, isInBackground)
+    val generation = buildOn(executors, predecessor.filter(_.canBeInherited), usable, saved, building, isInBackground)
     val taken = usable.map(_._1)
     taken.foreach(unreported.inherit)
     // A query may be charged for those tables too, so its budget reckons with all.
     if (taken.isDefined) building.rows = definition.movedRows
-    if (isInBackground) generation.takeCost().foreach(unreported.add(_, taken))
+    if (isInBackground) generation.takeCost().foreach(unreported.add(_, generation.movedRowsByTable))
     generation
   } match {
     case Success(generation) =>
@@ -358,6 +374,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       executors: Seq[String],
       predecessor: Option[LayoutGeneration],
       donation: Option[(Donation, LayoutGeneration)],
+      saved: Option[SavedLayout],
       building: LayoutBuilding,
       isInBackground: Boolean): LayoutGeneration = {
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
@@ -365,7 +382,8 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     underWay = Some(generation)
     try {
       if (isAbandoned) throw new LayoutLostException(ClusterLayout.Abandoned)
-      generation.build(predecessor, donation, building, isInBackground)
+      generation.build(predecessor, donation, saved, building, isInBackground)
+      if (isSaved) generation.save()
     } finally underWay = None
     generation
   }

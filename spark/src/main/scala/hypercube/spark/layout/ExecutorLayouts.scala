@@ -5,10 +5,11 @@ import java.util.concurrent.{ConcurrentHashMap, ScheduledThreadPoolExecutor, Thr
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
 import scala.util.{Success, Try}
 
 import hypercube.core.exchange.{MemoryQueue, PriorityThreadPool}
-import hypercube.core.layout.{BuilderWarmUp, LayoutBuilder}
+import hypercube.core.layout.{BuilderWarmUp, LayoutBuilder, ShardFolder}
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.runtime.{DriverRequest, ExecutorRuntime, MessageSerializer}
@@ -35,6 +36,8 @@ private[spark] final class ExecutorLayouts(
 
   /** It is in the part of the heap that Spark does not manage. */
   private val workspace = new MemoryQueue(LayoutBuilder.workspaceBytes(ExecutorStorage.poolBytes(env)))
+
+  private val saver = new ShardSaver(env.conf, threads)
 
   /** Commands take effect in the order in which they come. */
   def handle(generation: Int, command: LayoutCommand): Future[Array[Byte]] =
@@ -68,6 +71,7 @@ private[spark] final class ExecutorLayouts(
   def member(generation: Int): LayoutMember = members(generation)
 
   def close(): Unit = {
+    saver.finish()
     members.values.foreach(_.close(Nil))
     pool.close()
     backgroundPool.close()
@@ -92,6 +96,12 @@ private[spark] final class ExecutorLayouts(
       Future.unit
     case LayoutCommand.TryLinks => members(generation).tryLinks().asScala
     case carry: LayoutCommand.Carry => Future.successful(members(generation).carry(carry, members(carry.donor)))
+    case attach: LayoutCommand.Attach => members(generation).attach(attach, saver.folder).asScala
+    case save: LayoutCommand.Save => Future.successful(saver.save(members(generation).layout, save))
+    case LayoutCommand.ListSaved =>
+      Future(saver.folder.fold(java.util.Map.of[String, ShardFolder.Holding]())(_.holdings))(runtime.waitingThreads)
+    case LayoutCommand.ReadSaved(name) =>
+      Future(saver.folder.flatMap(_.description(name).toScala))(runtime.waitingThreads)
     case build: LayoutCommand.Build =>
       val builders = if (build.isInBackground) backgroundPool else pool
       members(generation).build(build, predecessorOf(generation), builders).asScala

@@ -128,7 +128,11 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
         unchosen = unchosen.filterNot(own => (own eq layout) || taken.contains(own))
         if (hasPriority) stopUnchosen()
         if (!keep(layout, hasPriority, batchOf(session).flatMap(_.layoutOfSample))) layout.forgoDonation()
-        synchronized(if (hasPriority && nights.exists(_ eq session)) standing(layout) = ())
+        val isStanding = synchronized(hasPriority && nights.exists(_ eq session))
+        if (isStanding) {
+          synchronized(standing(layout) = ())
+          saveOnly(layout)
+        }
         layout
       }
     } finally designing.unlock()
@@ -156,6 +160,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
           !isNew || place(layout, isHeld, isUrgent = false, mayUseFiles = !layouts.exists(isHeld))
         }
         if (!hasPlace) layout.forgoDonation()
+        if (hasPlace) saveOnly(layout)
         if (hasPlace && isNew) unchosen = Some(layout)
         Option.when(hasPlace)(layout -> layout.buildInBackground())
       }
@@ -231,6 +236,11 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     layouts.contains(wanted)
   }
 
+  private def saveOnly(latest: ClusterLayout): Unit = {
+    synchronized(standing.keys.toSeq).filter(_ ne latest).foreach(_.keepSaved(false))
+    latest.keepSaved(true)
+  }
+
   private def isOfANight(layout: ClusterLayout): Boolean =
     nights.exists(batchOf(_).exists(_.latestLayout.contains(layout)))
 
@@ -256,7 +266,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     }
   }
 
-  /** The layout and, if it is new, the standing one that has most of its rows. */
+  /** The layout and, if it is new, the standing one that has most of its rows. Without one, it begins from the executors' files. */
   private def findOrDefine(
       session: SparkSession,
       wanted: Seq[TableCopies],
@@ -270,9 +280,13 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
         .filter { case (layout, rows) => rows > 0 && layout.definition.magnify == conf.magnify }
         .maxByOption { case (layout, rows) => rows -> layout.ready.isDefined }
         .map(_._1)
-      LayoutDesigner
-        .define(session, keyUses, wanted, cluster, conf, donor.map(_.definition))
-        .map(new ClusterLayout(runtime, _) -> donor)
+      val saved = if (donor.isEmpty) SavedLayout.find(runtime, wanted) else None
+      LayoutDesigner.define(session, keyUses, wanted, cluster, conf, donor.map(_.definition).orElse(saved)).map {
+        definition =>
+          val layout = new ClusterLayout(runtime, definition)
+          saved.foreach(layout.takeTablesFrom)
+          layout -> donor
+      }
     }
 
   private def serves(layout: ClusterLayout, wanted: Seq[TableCopies], conf: HypercubeConf): Boolean =

@@ -60,6 +60,12 @@ private[layout] final case class LaidOutTable(
     unsurveyedRows: Long = 0) {
   def rows: Long = copies.table.rows
 
+  lazy val outline: Option[TableOutline] = TableOutline.of(this)
+
+  /** Whether its [[merge]] is for that table's shards. */
+  def beginsFrom(earlier: TableOutline): Boolean =
+    merge.exists(own => own.earlier == earlier.id && own.copies == copies.keys.size)
+
   def spec: LayoutSpec.Table = {
     val own = copies.spec
     new LayoutSpec.Table(own.columns, own.copies, own.orderColumn, files.map(_.seeds).orNull)
@@ -103,7 +109,8 @@ private[spark] final case class LayoutDefinition(
     heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings,
-    magnify: Magnification) {
+    magnify: Magnification)
+    extends EarlierLayout {
   def rows: Long = tables.map(_.rows).sum
 
   /** The cluster that the session's queries over these tables are planned for. */
@@ -113,10 +120,6 @@ private[spark] final case class LayoutDefinition(
   /** The rows that are moved to build it. */
   def movedRows: Long = tables.map(_.movedRows).sum
 
-  /** The same by table, with what an earlier layout gives it. */
-  private[layout] def movedRowsAfter(donation: Option[Donation]): Seq[Long] =
-    tables.indices.map(table => donation.flatMap(_.movedRows(table)).getOrElse(tables(table).movedRows))
-
   /** A forecast of the memory and scratch space that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
 
@@ -124,18 +127,14 @@ private[spark] final case class LayoutDefinition(
 
   def wasDesignedFor(wishes: Seq[TableCopies]): Boolean = wishes.forall(wish => wanted.exists(_.serves(wish)))
 
-  /** The table that was laid out for this wish, or for one that includes it. */
-  def tableFor(wish: TableCopies): Option[LaidOutTable] =
+  override def tableFor(wish: TableCopies): Option[LaidOutTable] =
     indexOf(wish.table).filter(_ => wasDesignedFor(Seq(wish))).map(tables)
 
-  /** How to merge one of its tables into the version that is wished for. */
-  private[layout] def changeTo(wish: TableCopies): Option[TableChange] =
-    tables.iterator.flatMap(TableChange.between(_, wish)).nextOption()
+  override protected def outlines: Seq[TableOutline] = tables.flatMap(_.outline)
 
-  /** The rows that a layout for these wishes would not have to move, if it began with this one. */
-  def rowsSparedFor(wishes: Seq[TableCopies]): Long = wishes.flatMap { wish =>
-    tableFor(wish).map(_.movedRows).orElse(changeTo(wish).map(change => change.keptRows * change.copies.keys.size))
-  }.sum
+  /** Whether every row lies in the same shard under the other. */
+  def isCutLike(other: LayoutSpec): Boolean =
+    spec.shards == other.shards && spec.heavyKeys.sameElements(other.heavyKeys)
 
   def keysOf(table: TableSnapshot): Seq[TableKey] = indexOf(table).toSeq.flatMap(tables(_).copies.keys)
 

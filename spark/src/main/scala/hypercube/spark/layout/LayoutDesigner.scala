@@ -107,7 +107,7 @@ private[spark] object LayoutDesigner {
       wanted: Seq[TableCopies],
       cluster: ClusterSize,
       conf: HypercubeConf,
-      earlier: Option[LayoutDefinition]): Either[String, LayoutDefinition] = {
+      earlier: Option[EarlierLayout]): Either[String, LayoutDefinition] = {
     // A table that lost a copy for want of memory gets another chance.
     val known = wanted.map(wish => earlier.flatMap(_.tableFor(wish)).filter(_.copies.serves(wish)))
     val unknown = wanted.zip(known).collect { case (wish, None) =>

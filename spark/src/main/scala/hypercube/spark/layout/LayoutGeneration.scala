@@ -1,5 +1,6 @@
 package hypercube.spark.layout
 
+import java.util.BitSet
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ConcurrentLinkedQueue, TimeUnit}
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
@@ -71,6 +72,8 @@ private[spark] final class LayoutGeneration(
   @volatile private var cores = Seq.empty[Int]
   @volatile private var placement: ShardPlacement = _
   @volatile private var digests = IndexedSeq.empty[LocalLayout.ShardDigest]
+  @volatile private var checksums = Seq.empty[Long]
+  @volatile private var rowsByTable = Seq.empty[Long]
   @volatile private var summaries = Seq.empty[LocalLayout.TableSummary]
 
   @volatile private var sampled = Seq.empty[ColumnarRows]
@@ -79,6 +82,9 @@ private[spark] final class LayoutGeneration(
 
   /** What its shards take in memory and in files, once it is built. */
   def bytes: Long = size
+
+  /** What its building has moved of each table, unless it had a predecessor. */
+  def movedRowsByTable: Seq[Long] = rowsByTable
 
   /** By shard, once it is built. */
   def shardDigests: Seq[LocalLayout.ShardDigest] = digests
@@ -108,31 +114,35 @@ private[spark] final class LayoutGeneration(
    * Returns when every member has its shards. Those that it has from the predecessor are not built again.
    *
    * @param donation only without a predecessor, and with a generation of the donor that has the same executors
+   * @param saved only without either
    */
   def build(
       predecessor: Option[LayoutGeneration],
       donation: Option[(Donation, LayoutGeneration)],
+      saved: Option[SavedLayout],
       building: LayoutBuilding,
       isInBackground: Boolean): Unit = try {
     val start = System.nanoTime
     runtime.open(id, this)
     watchExecutors()
-    open(predecessor, donation.map(_._2))
+    open(predecessor, donation.map(_._2), saved)
     for ((offered, donor) <- donation) {
-      askAll[Unit](_ =>
-        LayoutCommand.Carry(donor.id, offered.tables, offered.merges.transform((_, own) => own.fileNumbers)))
+      askAll[Unit](_ => LayoutCommand.Carry(donor.id, offered.tables))
       offered.close()
     }
-    val scans = definition.tables.zipWithIndex.filter(_ => placement.lacksShards).map { case (table, number) =>
-      val taken = donation.map(_._1).filter(_.tables.contains(number))
-      taken.fold(Option(table.scan))(_.merges.get(number).flatMap(_.added)) match {
-        case Some(scan) => scansOf(table.copies, scan)
-        case None => executors.map(_ => TableScan(Array.empty, Map.empty, table.copies.keyWords))
-      }
+    val attached = saved.fold(Map.empty[Int, SavedTable])(_.tablesFor(definition))
+    val begun = donation.fold(attach(attached))(_._1.buildings)
+    val plans =
+      definition.tables.indices.map(table => begun.getOrElse(table, TableBuilding.whole(definition.tables(table))))
+    val scans = definition.tables.zip(plans).filter(_ => placement.lacksShards).map { case (table, plan) =>
+      plan.scan
+        .fold(executors.map(_ => TableScan(Array.empty, Map.empty, table.copies.keyWords)))(scansOf(table.copies, _))
     }
+    val starts = begun.flatMap { case (table, plan) => plan.start.map(table -> _) }
     val inherited = placement.inherited
-    val movedRows = definition.movedRowsAfter(donation.map(_._1)).sum -
-      predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
+    rowsByTable = plans.map(_.movedRows)
+    val movedRows =
+      rowsByTable.sum - predecessor.fold(0L)(before => inherited.stream.mapToLong(before.digests(_).rows).sum)
     if (movedRows > building.mostRows) throw new CostlyBuildingException(movedRows)
     building.rows = movedRows
     val built = askAll[BuiltLayout] { member =>
@@ -140,6 +150,7 @@ private[spark] final class LayoutGeneration(
       LayoutCommand.Build(
         definition.spec,
         own,
+        starts,
         inherited,
         placement.shipped,
         definition.workingBytes,
@@ -152,6 +163,10 @@ private[spark] final class LayoutGeneration(
       before.lose("A shard came out differently when it was built again")
       throw new IllegalStateException("A shard came out differently when it was built again")
     }
+    checksums = built.map(_.checksums).transpose.map(_.sum)
+    for ((table, own) <- attached
+      if starts.get(table).exists(_.fileNumbers.isEmpty) && checksums(table) != own.checksum)
+      throw new IllegalStateException("A table's shards are not those that were saved")
     val described = definition.tables.indices.map(table => describe(definition.tables(table).copies, built, table))
     summaries = described.map(_._1)
     sampled = described.map(_._2)
@@ -175,6 +190,19 @@ private[spark] final class LayoutGeneration(
       lose(Option(failure.getCause).getOrElse(failure).getMessage)
       val reason = s"The layout could not be built: ${loss.get.getMessage}"
       throw if (building.rows > 0) new BrokenBuildingException(reason, building.rows) else loss.get
+  }
+
+  /** Has the members keep its public tables in their folders, in place of all else. Nobody waits for that. */
+  def save(): Unit = if (!isLost && definition.tables.exists(_.files.isDefined)) {
+    val tables = for {
+      (table, number) <- definition.tables.zipWithIndex if SavedTable.isWorthIt(runtime.context, definition.movedRows)
+      outline <- table.outline if table.files.exists(_.isPublic)
+    } yield number -> SavedTable(outline, definition.spec.shards, definition.spec.heavyKeys.toVector, checksums(number))
+    val names = tables.toMap.transform((_, table) => table.name)
+    val descriptions = tables.toMap.transform((_, table) => table.bytes)
+    val (describers, others) = executors.splitAt(LayoutGeneration.Describers)
+    runtime.tell(describers.toSet, ExecutorCommand.ForLayout(id, LayoutCommand.Save(names, descriptions)))
+    runtime.tell(others.toSet, ExecutorCommand.ForLayout(id, LayoutCommand.Save(names, Map.empty)))
   }
 
   def locate(reduction: Long, atom: Int, columns: Array[Int]): SurvivorLocation =
@@ -366,7 +394,21 @@ private[spark] final class LayoutGeneration(
     case other => throw new IllegalArgumentException(s"$other is not for a layout")
   }
 
-  private def open(predecessor: Option[LayoutGeneration], donor: Option[LayoutGeneration]): Unit = {
+  /** Has the members read these tables' shards from their folders. */
+  private def attach(tables: Map[Int, SavedTable]): Map[Int, TableBuilding] = {
+    val command = LayoutCommand.Attach(definition.spec, tables.transform((_, table) => table.name))
+    val found = if (tables.isEmpty) Nil else askAll[Map[Int, (BitSet, Long)]](_ => command)
+    tables.transform { (number, _) =>
+      val (table, missing) = (definition.tables(number), new BitSet)
+      found.foreach(own => missing.or(own(number)._1))
+      TableBuilding.from(table, table.merge, missing, found.map(_(number)._2).sum)
+    }
+  }
+
+  private def open(
+      predecessor: Option[LayoutGeneration],
+      donor: Option[LayoutGeneration],
+      saved: Option[SavedLayout]): Unit = {
     val (addresses, ownCores) = askAll[(PeerAddress, Int)](_ => LayoutCommand.Listen).toVector.unzip
     cores = ownCores
     val heirs = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound).toSet
@@ -374,6 +416,7 @@ private[spark] final class LayoutGeneration(
       .map(_.placement.forAnotherLayout)
       .getOrElse(ShardPlacement
         .of(definition.spec.shards, addresses, runtime.scheduler.racks, speeds, predecessor.map(_.placement), heirs))
+    for (own <- saved) placement = placement.copy(assignment = own.assignment(executors, speeds))
     askAll[Unit] { member =>
       val earlier = predecessor.filter(_ => heirs(executors(member))).map(_.id)
       LayoutCommand.Open(member, addresses, assignment, placement.deputies, definition.heapBytes, earlier)
@@ -475,6 +518,9 @@ private[spark] final class LayoutGeneration(
 
 private[spark] object LayoutGeneration {
   private val WatchMillis = 100L
+
+  /** A description lists every file of its table, so only so many members get one. */
+  private val Describers = 3
   private val log = LoggerFactory.getLogger(classOf[LayoutGeneration])
 }
 

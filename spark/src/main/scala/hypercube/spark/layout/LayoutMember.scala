@@ -1,5 +1,6 @@
 package hypercube.spark.layout
 
+import java.util.BitSet
 import java.util.concurrent.{
   CancellationException,
   CompletableFuture,
@@ -51,7 +52,7 @@ private[layout] final class LayoutMember(
   private val reducer = new CompletableFuture[SemiJoinReducer]
   private val measurements = new ConcurrentHashMap[(Long, Int), CompletableFuture[SemiJoinReducer.Sums]]().asScala
   @volatile private var base: LayoutCommand.Build = _
-  @volatile private var carried = Map.empty[Int, (CarriedTable, Option[Array[Int]])]
+  @volatile private var carried = Map.empty[Int, CarriedTable]
 
   /** The member to do without, if the exchange has broken because one could not be reached, or this one's disk has failed. */
   def suspect: Option[PeerAddress] = Try(exchange.broken.getNow(null)).failed.toOption.map(_.getCause).collect {
@@ -94,9 +95,26 @@ private[layout] final class LayoutMember(
   }
 
   def carry(command: LayoutCommand.Carry, donor: LayoutMember): Unit =
-    carried = command.tables.transform { (own, theirs) =>
-      donor.builtReducer.get.layout.carry(theirs, storage) -> command.fileNumbers.get(own)
+    carried = command.tables.transform((_, theirs) => donor.layout.carry(theirs, storage))
+
+  def attach(
+      command: LayoutCommand.Attach,
+      folder: Option[ShardFolder]): CompletableFuture[Map[Int, (BitSet, Long)]] = {
+    val own = Array.tabulate(assignment.count(open.self))(assignment.shard(open.self, _))
+    val reading =
+      command.names.transform((table, name) => folder.get.attach(name, command.spec, table, own, storage, pool))
+    CompletableFuture.allOf(reading.values.toSeq: _*).thenApply { _ =>
+      carried = reading.transform((_, table) => table.join())
+      carried.transform { (_, table) =>
+        val missing = new BitSet
+        own.indices.filterNot(table.has).foreach(place => missing.set(own(place)))
+        missing -> table.rows
+      }
     }
+  }
+
+  /** Once it is built. */
+  def layout: LocalLayout = builtReducer.get.layout
 
   def build(
       command: LayoutCommand.Build,
@@ -106,8 +124,11 @@ private[layout] final class LayoutMember(
     val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
     val builder =
       new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, threads, storage, scans)
-    for ((table, (shards, fileNumbers)) <- carried)
-      fileNumbers.fold(builder.carry(table, shards))(builder.merge(table, shards, _))
+    for ((table, shards) <- carried) command.starts.get(table) match {
+      case Some(TableStart(Some(fileNumbers), _)) => builder.merge(table, shards, fileNumbers)
+      case Some(TableStart(None, missing)) => builder.carry(table, shards, missing)
+      case None => shards.releaseAll(storage)
+    }
     val before = earlier.flatMap(_.builtReducer)
     describe(builder, builder.build(before.map(_.layout).toJava, command.inherited, command.shipped), storage) {
       layout =>
@@ -276,6 +297,7 @@ private[layout] final class LayoutMember(
         tables.map(layout.summary),
         samples,
         layout.digests.asScala.toVector,
+        tables.map(layout.checksum),
         layout.bytes,
         storage.heapBytes,
         builder.networkBytes)

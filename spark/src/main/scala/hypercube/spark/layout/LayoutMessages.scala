@@ -39,13 +39,33 @@ object LayoutCommand {
    * Goes to every member before it builds. It takes tables from a generation of another layout, which may then be closed.
    *
    * @param tables by their numbers in this layout, those in the other
-   * @param fileNumbers for those that are to be merged, as in a [[TableMerge]]
    */
-  final case class Carry(donor: Int, tables: Map[Int, Int], fileNumbers: Map[Int, Array[Int]]) extends LayoutCommand
+  final case class Carry(donor: Int, tables: Map[Int, Int]) extends LayoutCommand
+
+  /**
+   * The same from the member's folder. Answered, for each table, with the shards that it could not read and the others' rows.
+   *
+   * @param names by their numbers in this layout
+   */
+  final case class Attach(spec: LayoutSpec, names: Map[Int, String]) extends LayoutCommand
+
+  /**
+   * Goes to every member, which writes these tables to its folder in the background, and deletes all others there.
+   *
+   * @param descriptions serialised [[SavedTable]]s, for a few of the members
+   */
+  final case class Save(names: Map[Int, String], descriptions: Map[Int, Array[Byte]]) extends LayoutCommand
+
+  /** Answered with the holdings of the executor's folder. Like the next, it is for no generation in particular. */
+  case object ListSaved extends LayoutCommand
+
+  /** Answered with the table's description, if that can be read. */
+  final case class ReadSaved(name: String) extends LayoutCommand
 
   /**
    * Answered with a [[BuiltLayout]].
    *
+   * @param starts for those of the carried or attached tables that are of use
    * @param inherited the shards that their owners have from the predecessor
    * @param shipped those that other members have from it
    * @param isInBackground whether queries on other layouts are meant to go on meanwhile
@@ -53,6 +73,7 @@ object LayoutCommand {
   final case class Build(
       spec: LayoutSpec,
       tables: Seq[TableScan],
+      starts: Map[Int, TableStart],
       inherited: BitSet,
       shipped: BitSet,
       workingBytes: Long,
@@ -140,13 +161,23 @@ final case class CountedKey(atom: Int, columns: Array[Int], word: Expression, bu
 final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys: Seq[Expression])
 
 /**
+ * How the members begin from their earlier shards of a table.
+ *
+ * @param fileNumbers as in a [[TableMerge]], if they are of another version
+ * @param missing the shards that their owners lack
+ */
+final case class TableStart(fileNumbers: Option[Array[Int]], missing: BitSet)
+
+/**
  * @param samples by table, blocks of a few of its rows
+ * @param checksums by table, the member's part of a sum
  * @param heapBytes the part of its bytes that is not in files
  */
 final case class BuiltLayout(
     tables: Seq[LocalLayout.TableSummary],
     samples: Seq[Seq[Array[Byte]]],
     digests: Seq[LocalLayout.ShardDigest],
+    checksums: Seq[Long],
     bytes: Long,
     heapBytes: Long,
     networkBytes: Long)

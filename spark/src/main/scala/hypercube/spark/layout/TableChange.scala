@@ -10,7 +10,7 @@ import org.apache.spark.rdd.RDD
  * @param fileNumbers by the earlier number of each file, its number now or -1
  */
 private[layout] final class TableChange private (
-    val earlier: LaidOutTable,
+    val earlier: TableOutline,
     val copies: TableCopies,
     val files: TableFiles,
     fileNumbers: Array[Int]) {
@@ -28,7 +28,7 @@ private[layout] final class TableChange private (
 
   /** @param added the scan of the added files, if there are any */
   def merge(added: Option[RDD[ColumnarRows]]): TableMerge =
-    TableMerge(earlier.scan.id, copies.keys.size, fileNumbers, added, addedRows)
+    TableMerge(earlier.id, copies.keys.size, fileNumbers, added, addedRows)
 }
 
 private[layout] object TableChange {
@@ -37,29 +37,26 @@ private[layout] object TableChange {
   private val MostOfTheTable = 4
 
   /** None unless the earlier copies serve the wish, and the table has the same columns and its files the same order. */
-  def between(earlier: LaidOutTable, wish: TableCopies): Option[TableChange] = {
-    val copies = earlier.copies.copy(table = wish.table)
-    for {
-      before <- earlier.files if earlier.copies.table.isShapedLike(wish.table) && copies.serves(wish)
-      now <- TableFiles.of(wish.table)
-      places = now.all.zipWithIndex.toMap
-      numbers = before.all.map(places.getOrElse(_, -1)).toArray
-      kept = numbers.filter(_ >= 0) if kept.lazyZip(kept.drop(1)).forall(_ < _)
-      change = new TableChange(earlier, copies, now, numbers) if areFew(change.changedRows, earlier)
-    } yield change
-  }
+  def between(earlier: TableOutline, wish: TableCopies): Option[TableChange] = for {
+    copies <- earlier.copiesOf(wish.table) if copies.serves(wish)
+    now <- TableFiles.of(wish.table)
+    places = now.all.zipWithIndex.toMap
+    numbers = earlier.files.map(places.getOrElse(_, -1)).toArray
+    kept = numbers.filter(_ >= 0) if kept.lazyZip(kept.drop(1)).forall(_ < _)
+    change = new TableChange(earlier, copies, now, numbers) if areFew(change.changedRows, earlier)
+  } yield change
 
-  private def areFew(rows: Long, table: LaidOutTable): Boolean = rows <= table.rows / MostOfTheTable
+  private def areFew(rows: Long, table: TableOutline): Boolean = rows <= table.rows / MostOfTheTable
 }
 
 /**
  * What it takes to make a table's shards from those of an earlier version. It keeps nothing of that version alive.
  *
- * @param earlierScan the number of its scan's RDD
+ * @param earlier the id of its outline
  * @param added the scan of the added files, if there are any
  */
 private[layout] final case class TableMerge(
-    earlierScan: Int,
+    earlier: String,
     copies: Int,
     fileNumbers: Array[Int],
     added: Option[RDD[ColumnarRows]],

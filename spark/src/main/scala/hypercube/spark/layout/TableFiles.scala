@@ -13,7 +13,8 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /** The files of one version of a table, which are numbered by their places in it. */
-private[layout] final class TableFiles private (source: FiledTable, val all: IndexedSeq[DataFile]) {
+private[layout] final class TableFiles private (source: FiledTable, val all: Vector[DataFile]) {
+  def isPublic: Boolean = source.isPublic
 
   /** As in [[hypercube.core.layout.LayoutSpec.Table]]. */
   def seeds: Array[Long] = all.map(file => Hashing.farmHashFingerprint64.hashString(file.name, UTF_8).asLong).toArray
@@ -33,6 +34,6 @@ private[layout] object TableFiles {
   /** None for a table that does not tell its files. */
   def of(table: TableSnapshot): Option[TableFiles] = for {
     source <- table.relation.map(_.table).collect { case filed: FiledTable => filed }
-    files <- source.dataFiles.toScala.map(_.asScala.toIndexedSeq) if files.map(_.rows).sum == table.rows
+    files <- source.dataFiles.toScala.map(_.asScala.toVector) if files.map(_.rows).sum == table.rows
   } yield new TableFiles(source, files)
 }

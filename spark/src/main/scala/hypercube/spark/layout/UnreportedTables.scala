@@ -17,14 +17,15 @@ private[layout] final class UnreportedTables(definition: LayoutDefinition) {
 
   def inherit(donation: Donation): Unit =
     for ((own, earlier) <- donation.tables; cost <- donation.donor.unreported.costs.get(earlier)) {
-      costs(own) = donation.merges.get(own).fold(cost) { merge =>
-        new AtomicReference(cost.getAndSet(Cost.Zero).atMost(definition.tables(own).movedRows - merge.movedRows))
-      }
+      val mergedRows = donation.buildings(own).movedRows
+      costs(own) =
+        if (definition.tables(own) eq donation.donor.definition.tables(earlier)) cost
+        else new AtomicReference(cost.getAndSet(Cost.Zero).atMost(definition.tables(own).movedRows - mergedRows))
     }
 
   /** Divides a building's cost among its tables, by the rows that each has moved. */
-  def add(cost: LayoutCost, donation: Option[Donation]): Unit =
-    for ((rows, table) <- definition.movedRowsAfter(donation).zipWithIndex if rows > 0) {
+  def add(cost: LayoutCost, movedRows: Seq[Long]): Unit =
+    for ((rows, table) <- movedRows.zipWithIndex if rows > 0) {
       val own = Cost(rows, (rows.toDouble / cost.rows * cost.networkBytes).round)
       costs.getOrElseUpdate(table, new AtomicReference(Cost.Zero)).accumulateAndGet(own, _.and(_))
     }

@@ -8,6 +8,9 @@ trait FiledTable {
   /** In the order in which a scan reads them. Empty if it cannot number their rows. */
   def dataFiles: java.util.Optional[java.util.List[DataFile]]
 
+  /** Whether everybody may read it. Only then are its rows kept in files that outlive an executor. */
+  def isPublic: Boolean
+
   /**
    * The rows of some of those files, which are given by their places in ascending order. It has the columns of the
    * [[TableSnapshot]], then the place of each row's file, and last the row's number in that file.

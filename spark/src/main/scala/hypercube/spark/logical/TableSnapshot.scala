@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.connector.catalog.Table
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
 import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.types.{StructField, StructType}
 
 /**
  * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
@@ -23,10 +24,8 @@ final case class TableSnapshot(id: String, rows: Long)(
 
   def name: String = relation.fold("computed rows")(own => own.identifier.fold(own.name)(_.name))
 
-  /** Whether the other has the same name, and columns of the same names and types. */
-  def isShapedLike(other: TableSnapshot): Boolean = shape == other.shape
-
-  private def shape = name -> columns.map(column => column.name -> column.dataType)
+  /** Its name, with its columns' names and types. */
+  def shape: String = name + StructType(columns.map(column => StructField(column.name, column.dataType))).json
 
   /** The place among [[columns]] of a column that a scan gives whole. */
   def ordinalOf(column: Attribute): Option[Int] =

@@ -120,6 +120,11 @@ public final class Snapshots implements TableProvider {
         }
 
         @Override
+        public boolean isPublic() {
+            return true;
+        }
+
+        @Override
         public Snapshot rowsIn(int[] wanted) {
             var numbered = new ArrayList<InternalRow>();
             for (int file : wanted) {

@@ -74,6 +74,11 @@ record SnapshotTable(Store store, String name, Snapshot snapshot)
     }
 
     @Override
+    public boolean isPublic() {
+        return VersionCatalog.publicNameOf(this).isPresent();
+    }
+
+    @Override
     public Table rowsIn(int[] files) {
         return new NumberedRows(
                 this, IntStream.of(files).mapToObj(contents().files()::get).toList());
