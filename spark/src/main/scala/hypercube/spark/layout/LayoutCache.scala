@@ -183,6 +183,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   /** Frees the standing layouts that this one has replaced, unless a night is running that may yet choose one. */
   private[layout] def retireStandingBut(latest: ClusterLayout): Unit = synchronized {
     val (dropped, kept) = layouts.partition(layout => (layout ne latest) && standing.contains(layout))
+    displaced = displaced.filter(_.isInUse)
     if (nights.isEmpty) {
       layouts = kept
       dropped.foreach(_.retire())
