@@ -20,7 +20,8 @@ Between the nights a day was appended, the oldest deleted and the accounts repla
 | A rollback of that day | 0 | 1.8 | 11.6 |
 
 The second night reported 3,465,690 `layout_rows`, which is 3.1% of the first one's. It waited 0.03 s for its layout, and its first result came after 4.4 s, against 11.4 and 21.7 s. Its command took 1.5 s more to start.
-A merge thus costs about 125 core-nanoseconds for each row of each copy. At 24 million transfers on 8 cores that would be under a second. Nothing was measured at that size.
+A second run, at a load of 120 and with [saved shards](saved-shards.md), had the same rows, merges of 2.5 to 3.1 s and of 13.6 and 18.3 CPU seconds, and a first result after 6.1 s against 31.5.
+A merge thus costs 120 to 140 core-nanoseconds for each row of each copy. At 24 million transfers on 8 cores that would be under a second. Nothing was measured at that size, and neither was what the files' numbers cost a cold building.
 
 ## The choices
 
@@ -58,3 +59,8 @@ A key must pass the limit for heavy keys by a quarter before it costs a whole bu
 
 The follower analysed its tables at one version, and planned their scans later, outside that version's scope. A scan is bound to the latest version when it is planned. So an `UPDATE` that was published in between could have been laid out
 under the earlier version's name, since only the number of rows is compared. We read this and did not provoke it. A layout's scans now name their files, and are planned within the version.
+
+An earlier check had found four `ClusterLayout` objects on the driver after appends. A heap dump after seven versions had three. `LayoutCache` remembered one as displaced until it next placed a layout, and now forgets it sooner.
+Another hung from a stale entry of `QueryOwner`'s weak map, which the next query clears. Neither holds shards.
+
+The first merge gave a wrong answer, which a check found and c36e6e44 fixed. After a night that read two versions of one table, the next layout merged the version that it kept a second time. Our histories had drawn no such night.
