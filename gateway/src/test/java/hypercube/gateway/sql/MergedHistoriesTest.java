@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.Hypercube;
@@ -22,7 +21,6 @@ import hypercube.store.table.TableTraits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -112,10 +110,10 @@ class MergedHistoriesTest {
             assertEquals(pairwise(lookup), sql(lookup), change);
         }
         assertTrue(merges >= steps / 2, merges + " merges");
-        // No layout keeps an earlier one alive.
+        // No layout keeps an earlier one alive. The plans of ended queries are let go only when another runs.
         while (layouts.size() > 1) {
             System.gc();
-            BackgroundThreads.pause(Duration.ofMillis(200));
+            overTheLayout(PATHS);
         }
     }
 
