@@ -98,6 +98,10 @@ class GroupsInPlaceTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             a count              | 0.50 | SELECT payer, sum(amount) FROM pays GROUP BY payer HAVING count(*) > 6
             a count for each day | 0.40 | SELECT payer, date(at), sum(amount) FROM pays GROUP BY 1, 2 HAVING count(*) >= 3
+            for each pair        | 0.38 | SELECT payer, payee, sum(amount) FROM pays GROUP BY 1, 2 HAVING count(*) > 1
+            pairs over a union   | 0.58 | SELECT payer, payee, sum(amount) FROM BOTH GROUP BY 1, 2 HAVING count(*) > 1
+            equal sums in a day  | 0.33 | SELECT payer, amount, date(at), sum(id) FROM pays GROUP BY 1, 2, 3 HAVING count(*) > 1
+            a partition's count  | 0.40 | SELECT * FROM (SELECT id, count(*) OVER (PARTITION BY payer, amount) AS n FROM pays) WHERE n > 2
             for each month       | 0.55 | SELECT payer, date_trunc('month', at), sum(amount) FROM pays GROUP BY 1, 2 HAVING count(*) > 5
             two distinct counts  | 0.40 | SELECT payer, date(at), count(DISTINCT amount) FROM pays GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3
             over a union         | 0.65 | SELECT payer, date(at), sum(amount) FROM BOTH GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An executor dies in each phase of a reduced join, which is reduced all the same and keeps to its estimate. */
@@ -135,21 +136,28 @@ class LostLayoutTest {
         assertTrue(inAPass || events.contains("reduced again"), events);
     }
 
-    /** The second reduction must keep just the same rows, by the same fact, further key and seek. */
+    /**
+     * The second reduction must keep just the same rows, by the same fact, further key and seek. A rate for each account is
+     * looked up in the shards, and passed to the twins.
+     */
     @ParameterizedTest
-    @ValueSource(strings = {"", " WHERE a.src IN (3, 5, 8, 13, 21)"})
-    void underAQueryThatFactsHaveThinned(String seek) throws Exception {
+    @CsvSource(
+            delimiter = '|',
+            value = {"currency | true", "currency | a.src IN (3, 5, 8, 13, 21)", "src | true"})
+    void underAQueryThatFactsHaveThinned(String rateKey, String seek) throws Exception {
         var payments = spark.sql("""
                 SELECT id, id % 500 AS src, CAST(pmod(hash(id), 500) AS BIGINT) AS dst, 'C' || id % 7 AS currency,
                   pmod(hash(id, 1), 1000) AS amount FROM range(30000)""");
         Snapshots.hold(payments, 4).createOrReplaceTempView("payments");
-        Snapshots.hold(spark.sql("SELECT 'C' || id AS currency, id + 1 AS rate FROM range(6)"), 1)
-                .createOrReplaceTempView("rates");
+        var rates = rateKey.equals("src")
+                ? "SELECT id AS src, id % 6 + 1 AS rate FROM range(490)"
+                : "SELECT 'C' || id AS currency, id + 1 AS rate FROM range(6)";
+        Snapshots.hold(spark.sql(rates), 1).createOrReplaceTempView("rates");
         Hypercube.expect(spark.sql("SELECT a.id FROM payments a JOIN payments b ON b.src = a.dst"));
         var sql = """
-                WITH hop AS (SELECT p.*, amount * rate AS usd FROM payments p JOIN rates USING (currency))
+                WITH hop AS (SELECT p.*, amount * rate AS usd FROM payments p JOIN rates USING (%s))
                 SELECT a.id, b.id FROM hop a JOIN hop b
-                ON b.src = a.dst AND b.currency = a.currency AND b.usd BETWEEN a.usd * 0.98 AND a.usd""" + seek;
+                ON b.src = a.dst AND b.currency = a.currency AND b.usd BETWEEN a.usd * 0.98 AND a.usd WHERE %s""".formatted(rateKey, seek);
         expected = Outcome.pairwise(spark, sql);
         chooseWay(true);
         var isKilled = new AtomicBoolean();

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.query.Formula;
 import java.io.Serializable;
 import java.util.List;
 
@@ -13,8 +14,15 @@ import java.util.List;
  */
 public record Quorum(List<Member> members, long rows, Clock clock, boolean keepsWholeKeys) implements Serializable {
 
-    /** @param timeColumn of exact words, or -1 in every member if all of a key's rows are close. NULLs are close */
-    public record Member(AtomCopy rows, int timeColumn) implements Serializable {}
+    /**
+     * @param timeColumn of exact words, or -1 in every member if all of a key's rows are close. NULLs are close
+     * @param furtherKeys what the rows must share beside their copy's key, or null in every member
+     */
+    public record Member(AtomCopy rows, int timeColumn, Formula.Digest furtherKeys) implements Serializable {
+        public Member(AtomCopy rows, int timeColumn) {
+            this(rows, timeColumn, null);
+        }
+    }
 
     /**
      * Rows are close if their ticks are at most {@code span} apart.

@@ -158,9 +158,18 @@ final class ShardReduction implements ShardRevision.Host {
     private void countQuorum(Quorum quorum, List<AtomCopy> members) {
         members.stream().filter(rows -> !live.containsKey(rows)).forEach(this::scan);
         var shards = members.stream().map(this::shard).toList();
-        var kept =
-                new QuorumFilter(quorum, shards, members.stream().map(live::get).toList()).apply();
-        IntStream.range(0, members.size()).forEach(member -> live.put(members.get(member), kept.get(member)));
+        Quorum.Member first = quorum.members().get(0);
+        List<LiveRows> kept = members.stream().map(live::get).toList();
+        if (first.furtherKeys() != null) {
+            var candidates = members.stream().map(rows -> candidates(rows, false, 0));
+            kept = new DigestQuorum(quorum, candidates.toArray(CandidateRows[]::new)).apply();
+        }
+        if (first.furtherKeys() == null || first.timeColumn() >= 0) {
+            kept = new QuorumFilter(quorum, shards, kept).apply();
+        }
+        for (int member = 0; member < members.size(); member++) {
+            live.put(members.get(member), kept.get(member));
+        }
     }
 
     private void scan(AtomCopy rows) {

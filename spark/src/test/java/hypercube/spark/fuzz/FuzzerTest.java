@@ -89,6 +89,13 @@ class FuzzerTest {
     }
 
     @Test
+    void soDoBatchesThatLookPartnersUpInTheShards() throws Exception {
+        var tally = BatchFuzzer.runLayered(LocalSpark.session(), Cases.FIRST_PARTNERS_SEED, 1, LocalSpark.CORES);
+        assertEquals(List.of(), ReductionCoverage.objections(tally));
+        assertTrue(tally.of(ReductionCoverage.WITH_FACTS) > 0);
+    }
+
+    @Test
     void aRunWithTooManyExcusesFails() {
         for (Excuse excuse : Excuse.values()) {
             var tally = new FuzzTally();

@@ -84,7 +84,9 @@ final class JoinLayers {
                     hops.same("v.account", "t." + hops.end()),
                     test);
         }
-        var amount = dice.pick("t.amount", "t.amount * u.tag", "t.amount + u.tag", "t.amount + 7 % (u.tag - 1)");
+        var amount = dice.chance(0.05)
+                ? "t.amount + 7 % (u.tag - 1)"
+                : dice.pick("t.amount", "t.amount * u.tag", "t.amount + u.tag");
         var test = dice.pick(
                 "", " AND u.tag > t.tag", " AND u.owner <> t.dst", " AND t.amount * u.tag >= " + hops.amount());
         return Syntax.of(

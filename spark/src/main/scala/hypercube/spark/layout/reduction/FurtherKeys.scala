@@ -26,23 +26,29 @@ private[reduction] object FurtherKeys {
   }
 
   /** The two must be of different hops. A null has a digest too, so the join may be null-safe. */
-  def between(one: Side, other: Side): Seq[InequalityBound] = {
-    val (own, theirs) = (one.columns, other.columns)
-    val shared = own.keys.toSeq.sortBy(own(_)._1).diff(one.keyVariables).filter { variable =>
-      theirs.get(variable).exists(column => haveSameForm(own(variable)._2, column._2))
+  def between(one: Side, other: Side): Seq[InequalityBound] = among(Seq(one, other)).toSeq.flatMap { digests =>
+    val (low, high) =
+      (new Measure("", one.rows.atom, digests(0), false), new Measure("", other.rows.atom, digests(1), false))
+    Seq(new InequalityBound(low, high, 1, 0, 0), new InequalityBound(high, low, 1, 0, 0))
+  }
+
+  /** For each side, the digest of the further variables that all of them have. None if they have none. */
+  def among(sides: Seq[Side]): Option[Seq[Formula.Digest]] = {
+    val first = sides.head.columns
+    val shared = first.keys.toSeq.sortBy(first(_)._1).diff(sides.head.keyVariables).filter { variable =>
+      sides.forall(_.columns.get(variable).exists(column => haveSameForm(first(variable)._2, column._2)))
     }
-    val (low, high) = (measure(one, shared.map(own)), measure(other, shared.map(theirs)))
-    if (shared.isEmpty) Nil else Seq(new InequalityBound(low, high, 1, 0, 0), new InequalityBound(high, low, 1, 0, 0))
+    Option.when(shared.nonEmpty)(sides.map(side => digest(side, shared.map(side.columns))))
   }
 
   /** Whether equal values of the two types have the same word, or the same bytes. */
   private def haveSameForm(one: DataType, other: DataType): Boolean =
     Seq(one, other).forall(WordTypes.areIntegers) || one == other && TableKey.hasOneForm(one)
 
-  private def measure(side: Side, columns: Seq[(Int, DataType)]): Measure = {
+  private def digest(side: Side, columns: Seq[(Int, DataType)]): Formula.Digest = {
     def numbers(some: Seq[(Int, DataType)]) =
       java.util.List.copyOf(some.map(column => Int.box(side.copies.columnOf(column._1).get)).asJava)
     val (words, strings) = columns.partition(column => WordTypes.areExact(column._2))
-    new Measure("", side.rows.atom, new Formula.Digest(numbers(words), numbers(strings), side.rows.copy), false)
+    new Formula.Digest(numbers(words), numbers(strings), side.rows.copy)
   }
 }

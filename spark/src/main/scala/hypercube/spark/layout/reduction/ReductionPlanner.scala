@@ -88,9 +88,14 @@ private[spark] final class ReductionPlanner(
     rows = quorum.lookups.map(mostPartners).foldLeft(quorum.rows)((rows, repeats) => (rows - 1) / repeats + 1)
     if rows > 1
   } yield {
+    val digests = FurtherKeys.among(quorum.hops.zip(members).map { case (hop, member) =>
+      val copies = copiesOf(atoms(member.atom).read)
+      FurtherKeys
+        .Side(hop.copy(variables = hop.variables.filter(own => copies.columnOf(own._1._1).isDefined)), member, copies)
+    })
     val counted = members.zipWithIndex.map { case (member, hop) =>
       val time = quorum.times.flatMap { case (columns, _) => copiesOf(atoms(member.atom).read).columnOf(columns(hop)) }
-      new Quorum.Member(member, time.getOrElse(-1))
+      new Quorum.Member(member, time.getOrElse(-1), digests.map(_(hop)).orNull)
     }
     new Quorum(copied(counted), rows, quorum.times.fold(Quorum.Clock.SAME_WORD)(_._2), quorum.keepsWholeKeys)
   }
