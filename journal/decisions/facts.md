@@ -87,7 +87,7 @@ With both mended, the reduction took 79.2 s and the night 406 s, against 176.8 a
 
 ## Not built
 
-- **Lookups in large tables,** by the copy that has their key and then to the twins. They are now nearly half of securities' reduction, and a tenth of that night. We put the gain at 4% of a night of 1,000 queries, after about 4 s for each fact.
+- **Lookups in large tables** ([built later](lookups-in-shards.md)), by the copy that has their key and then to the twins. They are now nearly half of securities' reduction, and a tenth of that night. We put the gain at 4% of a night of 1,000 queries, after about 4 s for each fact.
 - **A copy by a computed or looked-up key,** as rings among accounts' owners need. Those are still folded only after the reduction (`HopLookups`).
 - **Facts that the query itself reads,** and a bitmap of duplicates. The layered night's time is mostly in stages and their layouts: its reduction was 230 of 1,973 s, with a heap too small for the layout.
 - Covering queries use no facts, and facts are not carried over to the next version's layout.
