@@ -192,10 +192,26 @@ private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
   private def lookUpGroups(stage: SharedSubplan, plan: LogicalPlan): Unit =
     demands.keysOf(stage).zip(WantedGroups.groupingOf(plan)) match {
       case Some((readers, grouping)) =>
-        val (_, whole) = apart(grouping.child, keysOf(grouping).toSet, mayFail = false)
+        val icebergs = icebergsOfStage(plan, grouping)
+        val counted = grouping match {
+          case aggregate: Aggregate if icebergs.nonEmpty => idsIn(aggregate.groupingExpressions)
+          case _ => Set.empty[ExprId]
+        }
+        val (conjunction, whole) = apart(grouping.child, keysOf(grouping).toSet ++ counted, mayFail = false)
+        conjunction.icebergs ++= icebergs
         stageLookups += StageLookup(readers, keysOf(grouping).map(whole.values.get), WantedGroups.worthOfARow(plan))
       case None => apart(plan, Set.empty, mayFail = false)
     }
+
+  /** Those of the stage's own HAVING, which drops a group for all its readers. A group that is cut must raise no error. */
+  private def icebergsOfStage(plan: LogicalPlan, grouping: UnaryNode): Seq[Iceberg] = {
+    val above = Iterator.iterate(plan)(_.children.head).takeWhile(_ ne grouping).toSeq
+    grouping match {
+      case aggregate: Aggregate if !(above :+ aggregate).exists(errors.existAt) =>
+        IcebergRules.of(aggregate, IcebergRules.floorsIn(above.collect { case Filter(condition, _) => condition }))
+      case _ => Nil
+    }
+  }
 
   /**
    * A window gives each row of its input, with values that depend on the row's whole partition. If the plan above tests
