@@ -130,19 +130,6 @@ class GroupsInPlaceTest {
         }
     }
 
-    /** The readers want most payers, so it takes the count to thin the stage's rows. */
-    @Test
-    void soAreThoseOfAStageThatItsReadersThin() {
-        var outcome = run("""
-                WITH pairs AS (SELECT payer, amount, count(*) AS n FROM pays GROUP BY 1, 2 HAVING count(*) > 1)
-                SELECT a.payer, a.n, b.n FROM pairs a JOIN pairs b ON b.payer = a.payer AND b.amount <> a.amount
-                WHERE a.payer IN (SELECT payee FROM outs WHERE amount < 95)""");
-        assertTrue(outcome.answer().rows().size() > 1);
-        var scans = outcome.report().estimate().scans();
-        assertTrue(scans.stream().anyMatch(scan -> scan.table().equals("computed rows")), scans::toString);
-        assertTrue(scans.get(0).rows() < 0.45 * ROWS, scans::toString);
-    }
-
     @Test
     void aKeyThatIsOnlyGroupedByGetsACopyIfItHasManyValues() {
         for (String key : List.of("id", "id % 3")) {

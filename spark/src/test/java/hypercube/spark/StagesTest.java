@@ -54,6 +54,17 @@ class StagesTest {
         assertTrue(scan.rows() <= 200, scan::toString);
     }
 
+    /** The first reader wants every account, and a third of the rows are alone in their groups. */
+    @Test
+    void norAreTheGroupsThatItsOwnHavingDrops() {
+        var scan = run("""
+            WITH g AS (SELECT src, day, count(*) AS n FROM paid WHERE id % 4 > 0 GROUP BY 1, 2
+                       HAVING count(*) > 1)
+            SELECT * FROM g a JOIN g b ON b.src = a.src AND b.n >= a.n WHERE a.day < 5""", 1).get(0);
+        assertEquals("looked up by key", scan.remark());
+        assertTrue(scan.rows() < 0.8 * scan.filteredRows(), scan::toString);
+    }
+
     /** With no filter and no short list among its readers, nothing could thin the stage. */
     @ParameterizedTest
     @ValueSource(
