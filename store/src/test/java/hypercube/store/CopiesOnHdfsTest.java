@@ -144,11 +144,31 @@ class CopiesOnHdfsTest {
             }
             damage(cluster.getBlockFile(1, block).toPath(), flip);
             assertFails(ErrorCode.CORRUPT_STORE, stored, () -> it.rows(sums));
+            assertDamageToBothCopiesAtOnceIsNamed(flip);
         } finally {
             DataNode second = cluster.getDataNodes().get(1);
             cluster.stopDataNode(1);
             cluster.setDataNodeDead(second.getDatanodeId());
         }
+    }
+
+    /** HDFS then reports neither copy, and says only that the block is missing. */
+    private void assertDamageToBothCopiesAtOnceIsNamed(UnaryOperator<String> flip) throws Exception {
+        it.replace("others=" + it.parquet("SELECT xxhash64(id) AS hash FROM range(0, 50000, 1, 1)"));
+        var table = it.store().latest().orElseThrow().tables().get("others");
+        String stored = it.store().snapshots().read(table).files().get(0).name();
+        var file = it.disk().path(stored);
+        hdfs().setReplication(file, (short) 2);
+        DFSTestUtil.waitReplication(hdfs(), file, (short) 2);
+        ExtendedBlock block = DFSTestUtil.getFirstBlock(hdfs(), file);
+        for (int copy = 0; copy < 2; copy++) {
+            damage(cluster.getBlockFile(copy, block).toPath(), flip);
+        }
+        assertFails(ErrorCode.CORRUPT_STORE, stored, () -> it.rows("SELECT bit_xor(hash) FROM others"));
+        for (int copy = 0; copy < 2; copy++) {
+            damage(cluster.getBlockFile(copy, block).toPath(), bytes -> bytes.replace("PAR1", "PAR2"));
+        }
+        assertFails(ErrorCode.CORRUPT_FILE, "Checksum", () -> it.replace("again=" + file));
     }
 
     /** An earlier build's migration recorded one copy's CRC-32C without reading the file. */

@@ -1,10 +1,13 @@
 package hypercube.store.input;
 
+import hypercube.store.disk.MissingBlockProbe;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.SeekableInputStream;
 
@@ -22,18 +25,22 @@ final class WindowedInput extends InputStream {
     }
 
     private final FSDataInputStream file;
+    private final Path path;
+    private final Configuration hadoop;
     private final long length;
     private Window tail = new Window(0, new byte[0]);
     private Window other = tail;
     private long position;
 
-    private WindowedInput(FSDataInputStream file, long length) {
-        this.file = file;
-        this.length = length;
+    private WindowedInput(FileStatus status, Configuration hadoop) throws IOException {
+        this.path = status.getPath();
+        this.hadoop = hadoop;
+        this.length = status.getLen();
+        this.file = path.getFileSystem(hadoop).open(path);
     }
 
     static SeekableInputStream open(FileStatus file, Configuration hadoop) throws IOException {
-        var in = new WindowedInput(file.getPath().getFileSystem(hadoop).open(file.getPath()), file.getLen());
+        var in = new WindowedInput(file, hadoop);
         return new DelegatingSeekableInputStream(in) {
             @Override
             public long getPos() {
@@ -85,7 +92,13 @@ final class WindowedInput extends InputStream {
 
     private Window fetch(long start, long end) throws IOException {
         var bytes = new byte[(int) (end - start)];
-        file.readFully(start, bytes);
+        try {
+            file.readFully(start, bytes);
+        } catch (BlockMissingException missing) {
+            throw MissingBlockProbe.damageBehind(missing, path, hadoop)
+                    .map(IOException.class::cast)
+                    .orElse(missing);
+        }
         return new Window(start, bytes);
     }
 }

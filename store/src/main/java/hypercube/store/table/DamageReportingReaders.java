@@ -2,6 +2,7 @@ package hypercube.store.table;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.MissingBlockProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Optional;
@@ -61,7 +62,7 @@ record DamageReportingReaders(ParquetPartitionReaderFactory readers) implements 
             return Optional.ofNullable(ExceptionUtils.throwableOfType(failure, BlockMissingException.class))
                     .flatMap(missing -> MissingBlockProbe.damageBehind(
                             missing,
-                            (FilePartition) partition,
+                            ((FilePartition) partition).files()[0].toPath(),
                             readers.broadcastedConf().value().value()));
         }
 
