@@ -44,7 +44,7 @@ In the third line 40 s of it are outside, so that line is no cold start. It show
 Three more came after those runs or cannot show in them, and **none has been timed.**
 
 - **An executor that has its machine to itself faults its heap in,** in the background, with `madvise`. On virtual machines the first layout had run at the pace at which the host supplied pages. `-XX:+AlwaysPreTouch` would
-  add that half minute to every takeover. Local clusters do without, since they would take half of the computer's memory at once.
+  add that half minute to every takeover. It stops when under a sixteenth of the machine's memory is free. Local clusters do without, since they would take half of the computer's memory at once.
 - **A request reads its version once.** Each lookup of a table had asked the NameNode, which asks its journals.
 - **Scans that are planned together share one listing** of their files' machines.
 
@@ -63,7 +63,8 @@ A standby only plans, since it has no executors. The test suite turns the warm-u
 ## Damage and ranges
 
 A read of a range passes over a damaged copy as a plain read does. But when the last copy is damaged it says that the block is missing, which we take for an outage, and try again. The new test found this.
-`MissingBlockProbe` now reads the stream for up to 3 s after such a failure, and so finds the checksum. A load has no such probe: an input's footer whose copies are all damaged is refused as `STORAGE_UNAVAILABLE`.
+`MissingBlockProbe` then reads each copy by itself, and names damage only if all fail their checksums. A load's footers have the same probe.
+Its first form read the plain stream for up to 3 s. That made the verdict depend on the machine's load, and on the order in which HDFS tries the copies.
 
 ## Wrong guesses
 

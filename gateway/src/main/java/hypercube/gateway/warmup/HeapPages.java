@@ -3,6 +3,7 @@ package hypercube.gateway.warmup;
 import com.sun.jna.Function;
 import com.sun.jna.NativeLibrary;
 import java.lang.management.ManagementFactory;
+import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.management.JMException;
@@ -25,13 +26,18 @@ final class HeapPages {
 
     private HeapPages() {}
 
-    /** Gives the heap all its pages, beside whatever else runs. Returns their bytes, which are 0 if the kernel cannot. */
-    static long populate() throws JMException {
+    /**
+     * Gives the heap its pages while the machine has room, beside whatever else runs. Returns their bytes, which are 0 if the
+     * kernel cannot.
+     */
+    static long populate(BooleanSupplier hasRoom) throws JMException {
         Function madvise = NativeLibrary.getProcess().getFunction("madvise");
         long populated = 0;
         for (MatchResult generation : GENERATION.matcher(describe()).results().toList()) {
             long end = Long.parseLong(generation.group(2), 16);
-            for (long at = Long.parseLong(generation.group(1), 16); at < end; at += BYTES_AT_ONCE) {
+            for (long at = Long.parseLong(generation.group(1), 16);
+                    at < end && hasRoom.getAsBoolean();
+                    at += BYTES_AT_ONCE) {
                 long bytes = Math.min(BYTES_AT_ONCE, end - at);
                 if (madvise.invokeInt(new Object[] {at, bytes, MADV_POPULATE_WRITE}) != 0) {
                     break;

@@ -15,6 +15,9 @@ public final class HeapTouchPlugin implements SparkPlugin {
     /** The executors of a local cluster each have less of the machine's memory, and may never need it. */
     private static final double PART_OF_A_SOLE_EXECUTOR = 1 / 3.0;
 
+    /** Heaps may promise more than the machine has. Pages that nobody needs yet must not get a process killed. */
+    private static final double PART_LEFT_FREE = 1 / 16.0;
+
     @Override
     public DriverPlugin driverPlugin() {
         return null;
@@ -34,7 +37,7 @@ public final class HeapTouchPlugin implements SparkPlugin {
         try {
             var machine = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
             if (Runtime.getRuntime().maxMemory() > PART_OF_A_SOLE_EXECUTOR * machine.getTotalMemorySize()) {
-                HeapPages.populate();
+                HeapPages.populate(() -> machine.getFreeMemorySize() > PART_LEFT_FREE * machine.getTotalMemorySize());
             }
         } catch (Exception | LinkageError failure) {
             LoggerFactory.getLogger(HeapTouchPlugin.class)

@@ -57,7 +57,8 @@ class WarmUpTest {
     @Test
     void theHeapGetsItsPagesAndKeepsItsBytes() throws Exception {
         long[] words = new Random(1).longs(1 << 20).toArray();
-        assertTrue(HeapPages.populate() >= (long) words.length * Long.BYTES);
+        assertEquals(0, HeapPages.populate(() -> false));
+        assertTrue(HeapPages.populate(() -> true) >= (long) words.length * Long.BYTES);
         assertArrayEquals(new Random(1).longs(1 << 20).toArray(), words);
     }
 }
