@@ -17,10 +17,22 @@ Besides, its speed was the time that its threads spent inside passes, which miss
 | Dismiss the executor, as a silent one | Its successor starts on the same machine, gets work, and costs a second loss. Rows that only it has stored would be gone |
 | **Let it measure its own pauses, and withdraw it** | Every part already treats a withdrawn executor as lost, within the same budgets. It stays alive, so its heartbeats show when the machine has recovered |
 
-`PauseMeter` ticks every 20 ms. A tick that is late by 40 ms or more has found a pause, less what the collector took, and not at all if the process was computing meanwhile. The last rule covers a long loop that holds the other threads at a safepoint.
+`PauseMeter` ticks every 20 ms. A tick that is late by 120 ms or more has found a pause, less what the collector took, and not at all if the process was computing meanwhile. The last rule covers a long loop that holds the other threads at a safepoint.
 `PauseTracker` adds up what exceeds a third of the time, and withdraws at one second. One heartbeat counts for a second at most, so a single freeze never does it: by the time that it is told, it is over.
 
 A withdrawn executor is replaced and not taken back, since much code relies on a lost executor's id never returning. The price is a cold JVM.
+
+### How often
+
+At first only the cap of a quarter limited withdrawals. On shared virtual machines a fifth may be short of processors at once, and others a minute later. All 50 of 250 could then have gone within a second, and a query is sure to survive only one loss. Three bounds were added after the measurements below, from reading and from simulated clocks.
+
+| Bound | Why |
+|---|---|
+| A tick must be late by 120 ms, not 40 | A processor quota stops a process for most of each 100 ms. It hits the executor with the heavy cell, and would follow that cell to the next one |
+| Nobody goes while over three are being paused | The steps would still wait for the others |
+| Nobody goes for 24 s after any loss, and that doubles with each withdrawal in a row | Pauses that wander to another machine every 5 s cost a night of 300 s four executors. Each withdrawal restarts the reductions in flight |
+
+The price: a machine that crawls just after another's death, or in a crawling rack, is waited for.
 
 ## Measured
 

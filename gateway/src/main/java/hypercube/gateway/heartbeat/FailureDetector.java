@@ -42,7 +42,7 @@ final class FailureDetector implements DriverPlugin {
         NativeCodecs.load();
         master = new SparkMasterClient(spark);
         Duration patience = GatewaySetting.PATIENCE.duration(context.conf());
-        pauses = new PauseTracker(patience);
+        pauses = new PauseTracker(patience, System::nanoTime);
         hostProbe = GatewaySetting.WITNESS_PORT
                 .find(context.conf())
                 .map(port -> new HostProbe(Integer.parseInt(port), patience.dividedBy(5)));

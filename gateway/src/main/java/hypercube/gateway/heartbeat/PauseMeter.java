@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 final class PauseMeter {
     static final Duration TICK = Duration.ofMillis(20);
 
-    /** A busy machine may keep a thread waiting for this long. */
-    private static final long SHORTEST_NANOS = 3 * TICK.toNanos();
+    /** A processor quota stops a healthy process for up to its period of 100 ms, and a busy machine a thread for less. */
+    private static final long SHORTEST_NANOS = 7 * TICK.toNanos();
 
     /** The time since the reading before, and how much of it was paused. */
     record Reading(long elapsedNanos, long pausedNanos) implements Serializable {}

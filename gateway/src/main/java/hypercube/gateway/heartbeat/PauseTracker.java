@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Finds the executors that keep being paused, and says when one has recovered. Every step of every query waits for each
@@ -12,11 +13,15 @@ import java.util.Set;
  * journal/decisions/slow-machines.md.
  *
  * <p>An executor runs into <i>arrears</i> while it is paused for over a third of the time, and works them off otherwise.
- * All times are the executors' own readings, so a gateway that is slow itself blames nobody.
+ * These times are the executors' own readings, so a gateway that is slow itself blames nobody.
+ *
+ * <p>A withdrawal is a loss, and a query is sure to survive only one. So each loss begins a <i>truce</i>, in which nobody is
+ * withdrawn. It doubles while withdrawals follow each other, since they then show a bad host or hour more than a bad machine.
  */
 final class PauseTracker {
     private static final int TOLERATED_PART = 3;
     private static final int MOST_DOUBLINGS = 5;
+    private static final int MOST_PAUSED = 3;
 
     enum Verdict {
         NONE,
@@ -39,7 +44,15 @@ final class PauseTracker {
     /** By machine, so that one which keeps relapsing stays away for longer. */
     private final Map<String, Integer> withdrawals = new HashMap<>();
 
-    PauseTracker(Duration patience) {
+    private final LongSupplier clock;
+    private long truceEndNanos;
+    private long lastWithdrawalNanos;
+    private int withdrawalsInARow;
+
+    /** @param clock counts nanoseconds */
+    PauseTracker(Duration patience, LongSupplier clock) {
+        this.clock = clock;
+        this.truceEndNanos = clock.getAsLong();
         this.limitNanos = patience.dividedBy(12).toNanos();
         this.restNanos = patience.toNanos();
     }
@@ -60,25 +73,51 @@ final class PauseTracker {
         if (account.steadyNanos > restNanos << MOST_DOUBLINGS) {
             withdrawals.remove(from.host());
         }
-        return added > 0 && account.arrearsNanos > limitNanos && fewAreInArrears() ? Verdict.WITHDRAW : Verdict.NONE;
+        if (added <= 0 || account.arrearsNanos <= limitNanos || clock.getAsLong() < truceEndNanos || !fewArePaused()) {
+            return Verdict.NONE;
+        }
+        beginTruce(0);
+        return Verdict.WITHDRAW;
     }
 
     /** A verdict to withdraw it has been carried out. */
     synchronized void withdrawn(Address executor) {
         int earlier = withdrawals.merge(executor.host(), 1, Integer::sum) - 1;
         resting.put(executor.executor(), restNanos << Math.min(earlier, MOST_DOUBLINGS));
+        long now = clock.getAsLong();
+        if (now - lastWithdrawalNanos > 2 * truceNanos(MOST_DOUBLINGS)) {
+            withdrawalsInARow = 0;
+        }
+        lastWithdrawalNanos = now;
+        beginTruce(withdrawalsInARow++);
     }
 
     synchronized void retain(Set<String> executors) {
-        accounts.keySet().retainAll(executors);
+        if (accounts.keySet().retainAll(executors)) {
+            beginTruce(0);
+        }
         resting.keySet().retainAll(executors);
     }
 
-    /** If many are, the whole cluster is short of processors, and would be no quicker without some. */
-    private boolean fewAreInArrears() {
-        long behind = accounts.values().stream()
-                .filter(account -> account.arrearsNanos > 0)
+    private void beginTruce(int doublings) {
+        truceEndNanos = Math.max(truceEndNanos, clock.getAsLong() + truceNanos(doublings));
+    }
+
+    private long truceNanos(int doublings) {
+        return 2 * restNanos << Math.min(doublings, MOST_DOUBLINGS);
+    }
+
+    /** If many are, the cluster would be no quicker without one, since its steps would still wait for the others. */
+    private boolean fewArePaused() {
+        long behind = withArrearsOver(0);
+        return behind < accounts.size()
+                && behind <= Math.max(1, accounts.size() / 4)
+                && withArrearsOver(limitNanos / 2) <= MOST_PAUSED;
+    }
+
+    private long withArrearsOver(long nanos) {
+        return accounts.values().stream()
+                .filter(account -> account.arrearsNanos > nanos)
                 .count();
-        return behind < accounts.size() && behind <= Math.max(1, accounts.size() / 4);
     }
 }

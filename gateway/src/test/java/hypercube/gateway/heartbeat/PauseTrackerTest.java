@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PauseTrackerTest {
     private static final long MILLION = 1_000_000;
 
-    private final PauseTracker tracker = new PauseTracker(Duration.ofSeconds(12));
+    /** As far as any executor has come. */
+    private long nowMillis;
+
+    private final PauseTracker tracker = new PauseTracker(Duration.ofSeconds(12), () -> nowMillis * MILLION);
     private final List<String> verdicts = new ArrayList<>();
     private final List<Executor> all =
             Stream.of("a", "b", "c", "d").map(id -> new Executor(id, id)).toList();
@@ -58,6 +62,42 @@ class PauseTrackerTest {
         assertEquals(List.of(), verdicts);
     }
 
+    /** Its threads use up the quota in the first 20 ms of each period, as those of a heavy cell might. */
+    @Test
+    void aProcessorQuotaIsNoPause() {
+        repeat(600, victim, one -> one.pause(80).run(20));
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void nobodyIsWithdrawnWhileAFifthOfALargeClusterIsPaused() {
+        List<Executor> paused = largeCluster().subList(0, 50);
+        for (int second = 0; second < 300; second++) {
+            paused.forEach(one -> one.pause(600).run(400));
+        }
+        assertEquals(List.of(), verdicts);
+    }
+
+    @Test
+    void pausesThatWanderFromMachineToMachineCostANightFewExecutors() {
+        List<Executor> cluster = largeCluster();
+        for (int second = 0; second < 300; second++) {
+            Executor paused = cluster.get(second / 5);
+            cluster.forEach(one -> one.pause(one == paused ? 900 : 0).run(one == paused ? 100 : 1000));
+        }
+        assertEquals(
+                4, verdicts.stream().filter(it -> it.startsWith("WITHDRAW")).count(), verdicts::toString);
+    }
+
+    @Test
+    void nobodyIsWithdrawnJustAfterALoss() {
+        tracker.retain(Set.of("a", "b", "c"));
+        repeat(23, victim, one -> one.pause(900).run(100));
+        assertEquals(List.of(), verdicts);
+        repeat(2, victim, one -> one.pause(900).run(100));
+        assertEquals(List.of("WITHDRAW a"), verdicts);
+    }
+
     @Test
     void itIsReplacedOnceItRunsSteadilyAndLaterAfterARelapse() {
         repeat(100, victim, one -> one.pause(900).run(100));
@@ -76,6 +116,12 @@ class PauseTrackerTest {
         assertEquals(List.of("WITHDRAW e", "REPLACE e"), verdicts);
     }
 
+    private List<Executor> largeCluster() {
+        return IntStream.range(0, 250)
+                .mapToObj(number -> new Executor("x" + number, "host" + number))
+                .toList();
+    }
+
     private static void repeat(int times, Executor executor, Consumer<Executor> cycle) {
         for (int count = 0; count < times; count++) {
             cycle.accept(executor);
@@ -84,7 +130,7 @@ class PauseTrackerTest {
 
     private final class Executor {
         private final Address address;
-        private long millis;
+        private long millis = nowMillis;
         private long cpuMillis;
         private long collectorMillis;
         private long beatMillis;
@@ -103,6 +149,7 @@ class PauseTrackerTest {
         /** None of its timers runs meanwhile. Afterwards the beat's thread wakes first. */
         Executor stall(long length, long computed, long collected) {
             millis += length;
+            nowMillis = Math.max(nowMillis, millis);
             cpuMillis += computed;
             collectorMillis += collected;
             if (millis - beatMillis >= 500) {
