@@ -43,6 +43,9 @@ class SparkFixesTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             0.6000000000000001 | 0.6; SELECT x + y + z, z + y + x FROM (SELECT /*+ REPARTITION(1) */ * FROM VALUES (0.1D, 0.2D, 0.3D) AS t(x, y, z))
             1 | 2;                    SELECT t.id, l.id FROM range(1, 2) t, LATERAL (SELECT u.id FROM range(9) u WHERE u.id = t.id * 2 ORDER BY u.id LIMIT 1) l
+            11;                       SELECT count(*) FROM range(1, 4) t, LATERAL (SELECT a.id FROM range(2) a FULL JOIN range(2) b ON a.id = b.id AND a.id = t.id) l
+            7;                        SELECT sum((SELECT count(*) FROM range(2) a FULL JOIN (SELECT id FROM range(9) ORDER BY id LIMIT 2) b ON a.id = b.id AND b.id >= t.id)) FROM range(1, 3) t
+            2;                        SELECT id FROM range(1, 3) t WHERE EXISTS (SELECT 1 FROM range(1, 2) a FULL JOIN range(1, 2) b ON b.id = t.id WHERE a.id IS NULL)
             8 | 8;                    SELECT id, (SELECT max(b.id) FROM range(9) b WHERE b.id = a.id) FROM (SELECT id FROM range(9) ORDER BY id DESC LIMIT 1) a
             7;                        SELECT count(*) FROM (SELECT 1 FROM range(5) a FULL JOIN (SELECT id FROM range(3000000) WHERE id % 7 > 0 ORDER BY hash(id) LIMIT 24 OFFSET 2) b USING (id) LIMIT 7)
             199999 | true;            SELECT id, id % 9 BETWEEN 1 AND 2 FROM (SELECT id FROM range(0, 200000, 1, 16) ORDER BY -id LIMIT 1)
