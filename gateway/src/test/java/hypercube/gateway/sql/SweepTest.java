@@ -77,6 +77,10 @@ class SweepTest {
             SELECT a.id, b.id AS other FROM pay a LEFT JOIN pay b ON b.src = a.id AND b.amount > :low WHERE a.id < 12
             SELECT a.id, b.c FROM pay a LEFT JOIN (SELECT src, count(*) AS c FROM pay WHERE amount > :low GROUP BY src) b ON b.src = a.id
             SELECT a.id, b.id AS other FROM pay a FULL JOIN (SELECT * FROM pay WHERE amount > :low) b ON b.id = a.id + 70
+            SELECT a.id, b.id AS other FROM pay a FULL JOIN pay b ON b.id = a.id + 70 AND a.src = :n
+            WITH t AS (SELECT * FROM pay WHERE amount > :low) SELECT id FROM pay WHERE id < 9 AND id NOT IN (SELECT id FROM t)
+            WITH t AS (SELECT * FROM pay WHERE amount > :low) SELECT (SELECT count(*) FROM t) AS c
+            SELECT id FROM pay WHERE amount > :low AND rand() < 2
             SELECT src FROM pay WHERE amount > :low EXCEPT SELECT dst FROM pay WHERE src = :n
             SELECT count(*) AS c FROM pay WHERE amount > :low UNION ALL SELECT count(*) FROM pay WHERE src = :n
             SELECT count(*) + 1 AS c FROM pay WHERE amount > :low HAVING count(*) < 30

@@ -78,11 +78,12 @@ object Sweep {
       }
     }
 
+    /** Tries two rows, since Spark allows more beside a single one. */
     private def mayBeColumns(columns: Seq[Int]): Boolean =
       try
-        joined(table.data.take(1), columns)
+        joined(table.data.take(2), columns)
           .collectFirst { case join: LateralJoin => join }
-          .forall(join => columns.isEmpty || keepsTotals(join.right.plan))
+          .forall(join => columns.isEmpty || keepsTotals(join.right.plan) && !hidesAParameter(join.right.plan))
       catch {
         case _: AnalysisException => false
         case mistake: CodedException if Seq(ErrorCode.BAD_SQL, ErrorCode.FORBIDDEN).contains(mistake.code) => false
@@ -119,6 +120,13 @@ object Sweep {
     case Aggregate(Nil, _, rows, _) => rows.containsAnyPattern(TreePattern.OUTER_REFERENCE, TreePattern.CTE)
     case _ => false
   }
+
+  /** Spark would refuse a parameter in a subquery's own text, but overlooks one that it reads through a WITH. */
+  private def hidesAParameter(query: LogicalPlan): Boolean =
+    query.subqueriesAll.exists(_.containsPattern(TreePattern.CTE)) && query.exists {
+      case definition: CTERelationDef => definition.containsPattern(TreePattern.OUTER_REFERENCE)
+      case _ => false
+    }
 
   /** No name in the query can mean a parameter by accident. */
   private def hidden(table: LocalRelation): LocalRelation =
