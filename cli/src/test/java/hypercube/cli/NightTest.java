@@ -110,7 +110,7 @@ class NightTest {
         terminal.write(
                 "scenarios/few.sql",
                 "SELECT count(*) AS found FROM range(9) WHERE id < :most + :extra AND :word <> ''");
-        terminal.write("values.csv", "\uFEFFmost,word,day\r\n2,\"it's, ${x}\",2026-01-02\r\n4,007,\r\n");
+        terminal.write("values.csv", "\uFEFFmost,word,day\r\n2,\"it's, ${x}\",2026-01-02\r4,007,\"\"\r\n");
         terminal.json("night", "scenarios", "--name", "swept", "--sweep", "values.csv", "--param", "extra=1");
         String rows = terminal.run("query", "SELECT concat_ws('/', *) AS line FROM results('few')")
                 .with(0)

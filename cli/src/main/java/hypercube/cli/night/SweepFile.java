@@ -87,12 +87,11 @@ public final class SweepFile {
         }
         var settings = new CsvParserSettings();
         settings.setCommentProcessingEnabled(false);
-        settings.setEmptyValue("");
         settings.setUnescapedQuoteHandling(UnescapedQuoteHandling.RAISE_ERROR);
         settings.getFormat().setLineSeparator("\n");
         try {
             String text =
-                    StringUtils.stripStart(Files.readString(file), "\uFEFF").replace("\r\n", "\n");
+                    StringUtils.stripStart(Files.readString(file), "\uFEFF").replaceAll("\r\n?", "\n");
             return new CsvParser(settings).parseAll(new StringReader(text));
         } catch (CharacterCodingException | TextParsingException malformed) {
             throw bad("it is not CSV in UTF-8");
