@@ -24,11 +24,12 @@ final class SparkSchedulerState(context: SparkContext) {
     case _ => Set(SparkContext.DRIVER_IDENTIFIER)
   }
 
+  /** Also if it has been withdrawn, and is given no tasks. */
+  def hasExecutor(executor: String): Boolean = inScheduler(false)(_.isExecutorAlive(executor))
+
   def slots: Int = math.max(1, context.maxNumConcurrentTasks(context.resourceProfileManager.defaultResourceProfile))
 
-  def runningTasks: Int = context.taskScheduler match {
-    case scheduler: TaskSchedulerImpl => scheduler.synchronized(scheduler.taskIdToExecutorId.size)
-  }
+  def runningTasks: Int = inScheduler(0)(_.taskIdToExecutorId.size)
 
   def runsATaskWith(property: String, value: String): Boolean =
     TaskPlacement.runsATaskWith(context.taskScheduler, property, value)
@@ -40,9 +41,13 @@ final class SparkSchedulerState(context: SparkContext) {
     case _ => false
   }
 
-  def ended(tasks: Iterable[Long]): Set[Long] = context.taskScheduler match {
-    case scheduler: TaskSchedulerImpl =>
-      scheduler.synchronized(tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
+  def ended(tasks: Iterable[Long]): Set[Long] =
+    inScheduler(tasks.toSet)(scheduler => tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
+
+  /** A context that has stopped has no scheduler. */
+  private def inScheduler[T](onceStopped: => T)(read: TaskSchedulerImpl => T): T = context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl => scheduler.synchronized(read(scheduler))
+    case _ => onceStopped
   }
 
   /**
