@@ -115,6 +115,13 @@ def test_a_function_has_its_owners_names_and_its_callers_rights(ada, ben, admin)
         "CREATE FUNCTION coded AS 'some.Function'",
     ):
         refused(ben, sql, "FORBIDDEN")
+    ada.sql("CREATE FUNCTION dearer(n INT) RETURNS TABLE RETURN SELECT fee + n AS fee FROM fees")
+    refused(ben, "FROM `ada.l`.dearer(2)", "TABLE_VALUED_FUNCTION")
+    ada.sql("CALL share('dearer')")
+    ben.sql("CREATE VIEW dearest AS FROM `ada.l`.dearer(3)")
+    assert values(ben, "FROM `ada.l`.dearer(:n) UNION ALL FROM dearest", n=2) == [7, 8]
+    ben.sql("DROP VIEW dearest")
+    ada.sql("DROP FUNCTION dearer")
     ada.sql("DROP FUNCTION charged")
     ada.sql("DROP TABLE fees")
     refused(ben, call, "UNRESOLVED_ROUTINE")

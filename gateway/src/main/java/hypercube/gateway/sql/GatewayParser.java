@@ -114,12 +114,12 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
 
     @Override
     public LogicalPlan parseQuery(String sql) throws ParseException {
-        return checked(limited().parseQuery(withVariables(sql)));
+        return checked(QualifiedTableFunctions.parse(withVariables(sql), limited()::parseQuery));
     }
 
     @Override
     public Expression parseExpression(String sql) throws ParseException {
-        return checked(limited().parseExpression(withVariables(sql)));
+        return checked(QualifiedTableFunctions.parse(withVariables(sql), limited()::parseExpression));
     }
 
     @Override
@@ -207,8 +207,8 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     private LogicalPlan statement(String sql, FailableFunction<String, LogicalPlan, ParseException> parser)
             throws ParseException {
         Optional<SinceClause> since = SinceClause.in(sql);
-        LogicalPlan parsed =
-                parser.apply(withVariables(since.map(SinceClause::query).orElseGet(() -> SetComments.removeFrom(sql))));
+        LogicalPlan parsed = QualifiedTableFunctions.parse(
+                withVariables(since.map(SinceClause::query).orElseGet(() -> SetComments.removeFrom(sql))), parser);
         Optional<ChangeStatement> change = ChangeStatement.of(session, sql, parsed);
         PlanningGuard.checkStatement(
                 checked(parsed, change.isPresent() ? StatementGuard::checkChange : StatementGuard::check));

@@ -23,7 +23,7 @@ public final class StoredFunctionsExtension implements SparkSessionExtensionsPro
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         FunctionRules.install(
                 extensions,
-                (session, name) -> find((SparkSession) session, asJava(name))
+                (session, name) -> find((SparkSession) session, QualifiedTableFunctions.partsOf(asJava(name)))
                         .map(function -> callable((SparkSession) session, function)));
         return BoxedUnit.UNIT;
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call of a stored function gives what its body would, and belongs to its query's version. */
 @Tag("slow")
@@ -68,6 +69,7 @@ class StoredFunctionsTest {
             SELECT id FROM pay WHERE EXISTS (SELECT 1 FROM range(1) WHERE twice(src) = 6)   | 3
             SELECT shifted(id) FROM pay WHERE id = 5                               | 7
             FROM paid_by(1)                                                        | 2 3
+            SELECT paid_by.payee FROM public.PAID_BY(1) JOIN hypercube.`public` . paid_by (2) b USING (payee) WHERE 'public.paid_by(' LIKE 'p%' | 3
             SELECT a.x FROM paid_by(1) a(x) JOIN paid_by(2) b ON a.x = b.payee     | 3
             SELECT smallest + accounts[2] FROM hunt(0.2, 50)                       | 53
             SELECT count(*) FROM hunt(0.1, 50)                                     | 0
@@ -158,6 +160,24 @@ class StoredFunctionsTest {
         session.conf().unset(VersionCatalog.VERSION);
         session.sql("CALL rollback(%d, name => 'fee')".formatted(first));
         assertEquals("1", firstColumn("FROM fees"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM rings(TABLE(pay), 'src', 'dst', amount => 'amount', tolerance => leeway() / 10)",
+                "FROM reach(TABLE(pay), 'src', 'dst', from => leeway())",
+                "FROM hunt(leeway() / 10, 50)",
+                "FROM range(leeway()) r(n)",
+                "FROM VALUES (leeway())",
+                "SELECT e FROM pay, LATERAL explode(array(id, leeway())) t(e)"
+            })
+    void aDataFrameKnowsAFunctionThatOnlyGaveAnArgument(String sql) {
+        session.sql("CREATE OR REPLACE FUNCTION leeway() RETURN 2");
+        session.sql(sql).createOrReplaceTempView("remembered");
+        assertEquals(firstColumn(sql.replace("leeway()", "2")), firstColumn("FROM remembered"));
+        session.sql("CREATE OR REPLACE FUNCTION leeway() RETURN 1");
+        assertRefused("FROM remembered", "build it again");
     }
 
     private void assertRefused(String sql, String words) {

@@ -2,13 +2,14 @@ package hypercube.spark.functions
 
 import java.util.Optional
 
+import scala.collection.mutable
 import scala.jdk.OptionConverters._
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.analysis._
-import org.apache.spark.sql.catalyst.expressions.{Expression, Unevaluable}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.expressions.{Expression, Literal, Unevaluable}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern._
 import org.apache.spark.sql.types.DataType
@@ -54,15 +55,27 @@ object FunctionRules {
             PendingTable(function, call.functionArgs)
           }
       }
-      .resolveExpressionsWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
-        case call: UnresolvedFunction if !call.isInternal =>
-          find(call.nameParts, catalog.lookupBuiltinOrTempFunction(_).nonEmpty).fold[Expression](call) { function =>
-            if (function.givesTable) function.refuse("it gives a table, so write it after FROM")
-            if (call.isDistinct || call.ignoreNulls || call.children.size > call.arguments.size)
-              function.refuse("it is no aggregate")
-            PendingCall(function, call.arguments)
-          }
+      .resolveOperatorsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) { case step =>
+        val called = mutable.Buffer.empty[SqlFunction]
+        val pending = step.transformExpressionsDownWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
+          case call: UnresolvedFunction if !call.isInternal =>
+            find(call.nameParts, catalog.lookupBuiltinOrTempFunction(_).nonEmpty).fold[Expression](call) { function =>
+              if (function.givesTable) function.refuse("it gives a table, so write it after FROM")
+              if (call.isDistinct || call.ignoreNulls || call.children.size > call.arguments.size)
+                function.refuse("it is no aggregate")
+              called += function
+              PendingCall(function, call.arguments)
+            }
+        }
+        if (keepsOnlyValues(step)) called.foldRight[LogicalPlan](pending)(_.marked(_)) else pending
       }
+
+    /** A name among VALUES may be DEFAULT, which Spark finds only right below an INSERT. */
+    private def keepsOnlyValues(step: LogicalPlan): Boolean = step match {
+      case _: UnresolvedTableValuedFunction | _: PendingTable => true
+      case rows: UnresolvedInlineTable => !rows.containsPattern(UNRESOLVED_ATTRIBUTE)
+      case _ => false
+    }
 
     private def find(name: Seq[String], isSparks: String => Boolean): Option[SqlFunction] =
       if (name.size == 1 && isSparks(name.head)) None else functions.find(session, name).toScala
@@ -91,6 +104,9 @@ object FunctionRules {
             throw new CodedException(
               ErrorCode.TABLE_CHANGED,
               s"The function ${call.function.last} is not as it was when this query was built on it; build it again.")
+        } match {
+          case Filter(Literal.TrueLiteral, rows) => rows
+          case other => other
         }
       }
   }

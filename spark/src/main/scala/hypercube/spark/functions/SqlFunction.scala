@@ -56,9 +56,12 @@ final class SqlFunction(
 
   private[functions] def tableOf(arguments: Seq[Expression]): LogicalPlan = {
     val binding = bound(arguments)
-    val mark = ExpandedCall(Literal.TrueLiteral, fullName, definition)(name)
-    SubqueryAlias(name, Filter(mark, binding.inTable(explained(expand(binding)))))
+    SubqueryAlias(name, marked(binding.inTable(explained(expand(binding)))))
   }
+
+  /** Tells that the rows depend on this definition, and drops none. */
+  private[functions] def marked(rows: LogicalPlan): LogicalPlan =
+    Filter(ExpandedCall(Literal.TrueLiteral, fullName, definition)(name), rows)
 
   private def expand(binding: ParameterBinding): LogicalPlan = {
     val parsed = if (givesTable) parser.parseQuery(body) else scalarQuery
