@@ -7,11 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.QueryReport;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.spark.graph.RandomGraph;
+import hypercube.spark.ledger.AnnouncedRows;
+import hypercube.spark.ledger.RowLedger;
+import hypercube.spark.runtime.DriverRuntime;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.executor.Executor;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -24,6 +31,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Function1;
+import scala.Tuple2;
+import scala.reflect.ClassTag;
+import scala.reflect.ClassTag$;
+import scala.runtime.BoxedUnit;
 
 /** Several executors run the plans of one machine, and each block of probes has its own estimate and count. */
 @Tag("slow")
@@ -161,6 +173,31 @@ class ProbesOnAClusterTest {
                             <= report.estimate().rows(),
                     report.fields()::toString);
         }
+    }
+
+    @Test
+    void aRoundCountsAFetchThatIsCutShortAndStoredRowsThatAreReadFromAfar() {
+        var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        var total = new AtomicLong();
+        var rounds = new AnnouncedRows(RowLedger.unwatched(), DriverRuntime.of(spark.sparkContext()), total);
+        ClassTag<String> tag = ClassTag$.MODULE$.apply(String.class);
+        var tenRows = (Function1<String, Object> & Serializable) chunk -> 10;
+        var chunks = context.parallelize(Collections.nCopies(12, ""), 6)
+                .map(chunk -> SparkEnv.get().executorId());
+
+        var fetched = rounds.shuffled(
+                chunks.map(chunk -> new Tuple2<Object, String>(0, chunk)).rdd(), 1, tenRows, tag);
+        fetched.first();
+        assertEquals(120, total.getAndSet(0));
+
+        var stored =
+                rounds.stored(chunks.rdd(), rdd -> BoxedUnit.UNIT, tenRows, tag).toJavaRDD();
+        stored.count();
+        assertEquals(0, total.get());
+        long fromAfar = stored.coalesce(1)
+                .filter(holder -> !holder.equals(SparkEnv.get().executorId()))
+                .count();
+        assertEquals(10 * fromAfar, total.get());
     }
 
     private QueryReport run(String sql, Runnable fault) {

@@ -4,6 +4,7 @@ import java.util.BitSet
 
 import scala.reflect.ClassTag
 
+import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
 
@@ -36,7 +37,7 @@ private[graph] final class BreadthFirstSearch(
     while (goesOn && levels.size <= maxLength) {
       val ended = new BitSet
       for (start <- missing.indices if missing(start) == 0) ended.set(start)
-      levels :+= rounds.keep(levelAfter(levels, ended))
+      levels :+= rounds.keep(levelAfter(levels, ended))(_.visits.size)
       val (visits, found) = progressOf(levels.last).unzip
       for (counts <- found; (start, count) <- counts) missing(start) -= count
       goesOn = visits.exists(_ > 0) && missing.exists(_ > 0)
@@ -46,7 +47,7 @@ private[graph] final class BreadthFirstSearch(
 
   private def firstLevel: RDD[Level] = {
     val (accounts, own, count) = (starts, shape, partitions)
-    transfers.context.parallelize(0 until count, count).map(Level.ofStarts(accounts.value, own, _, count))
+    new BreadthFirstSearch.PartitionsOf(transfers).map(Level.ofStarts(accounts.value, own, _, count))
   }
 
   private def levelAfter(levels: Seq[RDD[Level]], endedStarts: BitSet): RDD[Level] = {
@@ -76,6 +77,13 @@ private[graph] final class BreadthFirstSearch(
 }
 
 private[graph] object BreadthFirstSearch {
+
+  /** The numbers of the partitions. It reads none of them, but whatever is made from it is computed where they are stored. */
+  private final class PartitionsOf(stored: RDD[_]) extends RDD[Int](stored) {
+    override protected def getPartitions: Array[Partition] = firstParent[Any].partitions
+
+    override def compute(partition: Partition, task: TaskContext): Iterator[Int] = Iterator(partition.index)
+  }
 
   /** Each partition has its own part of all these, in their order. */
   def together[T: ClassTag](parts: Seq[RDD[T]]): RDD[T] =

@@ -30,13 +30,13 @@ private[graph] object Components {
 
   private def forestOf(chunks: Iterator[Hops], isText: Boolean, hubs: AccountIndex): Iterator[Hops] = {
     val forest = new Forest(isText)
-    Growth.watched { growth =>
+    Growth.watchedWhileRead { growth =>
       for (chunk <- chunks) {
         forest.add(chunk, hubs)
         growth.reached(forest.heapBytes)
       }
+      forest.links
     }
-    forest.links
   }
 
   /** Disjoint sets of accounts. A set's root is the account that came first, which keeps the trees low and their tops in the cache. */

@@ -71,6 +71,18 @@ private[graph] final case class GraphQuestion(
     }
   }
 
+  /** A round reads the transfers, and again to find hubs. A level is read by the rounds after it, and for the answer. */
+  override def mostRereadRows(inputRows: Seq[Double]): Double = {
+    val hops = direction.hopsPerTransfer * inputRows.head
+    def searching(length: Int) =
+      length * (1 + maxFanout.size) * hops + (length + 1) * product(startsAmong(inputRows), hops)
+    question match {
+      case Question.Reach(length) => searching(length)
+      case Question.ShortestPaths(length) => searching(length)
+      case Question.Components => (1 + maxFanout.fold(0)(_ => 3)) * hops
+    }
+  }
+
   override def mostRows(inputRows: Seq[Double]): Double = {
     val hops = direction.hopsPerTransfer * inputRows.head
     if (question == Question.Components) hops

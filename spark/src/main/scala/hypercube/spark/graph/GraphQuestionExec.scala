@@ -46,7 +46,8 @@ private[graph] final case class GraphQuestionExec(
 
   override protected def doExecute(): RDD[InternalRow] = QueryScopes.of(sparkContext).inQuery { scope =>
     QueryOwner.awaitEstimate(session)
-    val rounds = new Rounds(QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)), scope)
+    val stats = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session))
+    val rounds = new Rounds(stats, scope, DriverRuntime.of(sparkContext))
     val rows = question match {
       case Question.Reach(length) => search(rounds, length, tracesPaths = false)
       case Question.ShortestPaths(length) => search(rounds, length, tracesPaths = true)
@@ -88,7 +89,7 @@ private[graph] final case class GraphQuestionExec(
         (all, rounds.gather(found, text, "hubs, so give a larger max_fanout"))
     }
     val shared: Broadcast[AccountIndex] = sparkContext.broadcast(hubs)
-    rounds.keep(Components.of(transfers, text, shared, rounds)).flatMap { links =>
+    rounds.keep(Components.of(transfers, text, shared, rounds))(_.size).flatMap { links =>
       Iterator.tabulate(links.size) { link =>
         InternalRow(links.from(link), links.to(link), shared.value.find(links.from, link) >= 0)
       }
@@ -99,7 +100,7 @@ private[graph] final case class GraphQuestionExec(
   private def laidOut(rounds: Rounds, leastPartitions: Int): RDD[Hops] = {
     val rows = children.head.execute()
     val partitions = tasksFor(rows).max(leastPartitions)
-    rounds.keep(rounds.shuffle(packed(rows, direction, partitions), partitions)(_.size))
+    rounds.keep(rounds.shuffle(packed(rows, direction, partitions), partitions)(_.size))(_.size)
   }
 
   /** Each task keeps a table of the accounts that it meets, so a few large ones do less work than many small ones. */

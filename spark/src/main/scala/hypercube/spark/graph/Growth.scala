@@ -18,6 +18,11 @@ private[graph] final class Growth private (task: TaskContext) {
       reservedBytes += lacking
     }
   }
+
+  private def release(): Unit = {
+    memory.release(reservedBytes)
+    reservedBytes = 0
+  }
 }
 
 private[graph] object Growth {
@@ -26,7 +31,17 @@ private[graph] object Growth {
   def watched[T](work: Growth => T): T = {
     val growth = new Growth(TaskContext.get)
     try work(growth)
-    finally growth.memory.release(growth.reservedBytes)
+    finally growth.release()
+  }
+
+  /** For work that keeps what it has built until its items have been read. */
+  def watchedWhileRead[T](work: Growth => Iterator[T]): Iterator[T] = {
+    val growth = new Growth(TaskContext.get)
+    TaskContext.get.addTaskCompletionListener[Unit](_ => growth.release())
+    work(growth) ++ {
+      growth.release()
+      Iterator.empty
+    }
   }
 
   /** The next length for an array that needs so many elements. */

@@ -3,31 +3,28 @@ package hypercube.spark.graph
 import scala.reflect.ClassTag
 
 import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.spark.ledger.ChargedRdd
+import hypercube.spark.ledger.{AnnouncedRows, ChargedRdd}
 import hypercube.spark.query.QueryStats
+import hypercube.spark.runtime.DriverRuntime
 import hypercube.spark.runtime.scope.QueryScope
-import org.apache.spark.HashPartitioner
 import org.apache.spark.rdd.RDD
-import org.apache.spark.storage.StorageLevel
 
 /**
  * The shuffles and the stored rows of one question, charged to its query. Whatever is lost, Spark computes again from the
  * round before. So nothing that is kept may depend on the order in which rows arrive.
  */
-private[graph] final class Rounds(stats: QueryStats, scope: QueryScope) {
+private[graph] final class Rounds(stats: QueryStats, scope: QueryScope, runtime: DriverRuntime) {
+  private val announced = new AnnouncedRows(stats.ledger, runtime, stats.graphRows)
 
   /** @param sent each under the number of its partition */
   def shuffle[T: ClassTag](sent: RDD[(Int, T)], partitions: Int)(rowsIn: T => Int): RDD[T] = {
     stats.beganRound()
     val limited = ChargedRdd.of(stats.ledger, sent, copies = 1)(pair => rowsIn(pair._2))
-    ChargedRdd.fetched(stats.ledger, limited.partitionBy(new HashPartitioner(partitions)).values, stats.graphRows)(
-      rowsIn)
+    announced.shuffled(limited, partitions)(rowsIn)
   }
 
-  def keep[T](rows: RDD[T]): RDD[T] = {
-    scope.onDiscard(() => rows.unpersist())
-    rows.persist(StorageLevel.MEMORY_AND_DISK)
-  }
+  def keep[T: ClassTag](rows: RDD[T])(rowsIn: T => Int): RDD[T] =
+    announced.stored[T](rows, stored => scope.onDiscard(() => stored.unpersist()))(rowsIn)
 
   /**
    * Gathers the distinct accounts of a list on the driver.

@@ -1,7 +1,5 @@
 package hypercube.spark.ledger
 
-import java.util.concurrent.atomic.AtomicLong
-
 import scala.reflect.ClassTag
 import scala.util.control.NonFatal
 
@@ -57,34 +55,17 @@ private[spark] object ChargedRdd {
   def of[T: ClassTag](ledger: RowLedger, items: RDD[T], copies: Int, mostRows: Long = Long.MaxValue)(
       rowsIn: T => Int): RDD[T] =
     if (!ledger.hasLimit || copies == 0) items
-    else charged(items, rowsIn, mostRows)(account => new Charges(ledger, Work.SentByTasks(account), copies))
-
-  /** Counts the rows that tasks fetch from a shuffle of chunks. A partition that is fetched again is a recovery. */
-  def fetched[T: ClassTag](ledger: RowLedger, items: RDD[T], total: AtomicLong)(rowsIn: T => Int): RDD[T] =
-    charged(items, rowsIn, Long.MaxValue)(_ => new Fetches(ledger, Work.StoredRows(items.id), total))
-
-  private def charged[T: ClassTag](items: RDD[T], rowsIn: T => Int, mostRows: Long)(
-      handlerOf: Int => RequestHandler): RDD[T] = {
-    val runtime = DriverRuntime.of(items.context)
-    val account = runtime.scheduler.newShuffleId()
-    val handler = handlerOf(account)
-    runtime.open(account, handler)
-    new ChargedRdd(items, rowsIn, mostRows, account, handler)
-  }
+    else {
+      val runtime = DriverRuntime.of(items.context)
+      val account = runtime.scheduler.newShuffleId()
+      val handler = new Charges(ledger, Work.SentByTasks(account), copies)
+      runtime.open(account, handler)
+      new ChargedRdd(items, rowsIn, mostRows, account, handler)
+    }
 
   /** For rows that are stored where they are computed, and on a second executor if there can be one. */
   def forStoring(ledger: RowLedger, chunks: RDD[ColumnarRows]): RDD[ColumnarRows] =
     of(ledger, chunks, if (ClusterModel.of(chunks.context).canLoseExecutors) 1 else 0)(_.size)
-
-  private final class Fetches(ledger: RowLedger, work: Work, total: AtomicLong) extends RequestHandler {
-    override def answer(request: DriverRequest): Any = request match {
-      case DriverRequest.ChargeRows(partition, rows) if ledger.grant(work, Seq(partition), rows, FetchReason.Planned) =>
-        total.addAndGet(rows)
-      case _ =>
-        val reason = "Fetching rows once more has passed 1.5 times the query's estimate. Run it again."
-        FailureReply(MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason)))
-    }
-  }
 
   private final class Charges(ledger: RowLedger, work: Work, copies: Int) extends RequestHandler {
     override def answer(request: DriverRequest): Any = request match {

@@ -9,6 +9,9 @@ private[spark] trait GraphRounds extends LogicalPlan {
   /** Over all rounds. Like the bounds on its children's rows, it may be infinite. */
   def mostMovedRows(inputRows: Seq[Double]): Double
 
+  /** What moves besides, if every task runs elsewhere than where the rows of earlier rounds are stored. */
+  def mostRereadRows(inputRows: Seq[Double]): Double
+
   def mostRows(inputRows: Seq[Double]): Double
 }
 

@@ -109,6 +109,12 @@ object DriverRequest {
   /** Asks leave to send on the rows that a task has computed. Answered with a failure if they pass the query's limit. */
   final case class ChargeRows(partition: Int, rows: Long) extends DriverRequest
 
+  /** @param rows that a task has written, for each partition of a shuffle, or else for the one that it stores */
+  final case class AnnounceRows(executor: String, partition: Int, rows: Array[Long]) extends DriverRequest
+
+  /** Asks leave to fetch a partition's announced rows. Answered with a failure if the query cannot afford them. */
+  final case class ChargeFetch(executor: String, rdd: Int, partition: Int) extends DriverRequest
+
   /** Answered with another block that has the partition's rows, or with None if the task is to give its slot back until one has. */
   final case class FindStoredRows(task: Long, partition: Int, missed: RDDBlockId) extends DriverRequest
 

@@ -155,7 +155,8 @@ private[spark] final class ShuffleBound(
         inputs.flatten :+ placed.getOrElse(ofSparksJoin(join, place) + fetchedAgain)
       case search: GraphRounds =>
         val inputs = search.children.map(rows(_, place))
-        ofChildren :+ RowEstimate(search.mostMovedRows(inputs.map(_.most)), inputs.head.likely)
+        val reread = if (runtime.cluster.sharesDriversProcess) 0 else search.mostRereadRows(inputs.map(_.most))
+        ofChildren :+ RowEstimate(search.mostMovedRows(inputs.map(_.most)) + reread, inputs.head.likely)
       case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
       case Materialized(_, shared) if isFirstReader(shared) =>
         ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
