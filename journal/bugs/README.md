@@ -265,6 +265,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [No NameNode led again after their port was changed](moved-namenode-never-leads.md)
 - [A table's name could not have the time in it](name-with-the-time-in-it.md)
 - [A correlated LIMIT counted the rows of several outer rows together](nested-correlated-limits.md)
+- [A correlated FULL JOIN lost its unmatched rows](correlated-full-join.md)
 - [An outer join on a range lost and doubled rows, without a fault](nested-loop-chooses-twice.md)
 - [A nested loop's second reading was in neither the estimate nor the report](nested-loop-outside-estimate.md)
 - [An acknowledged NULL inside a struct became 0](nested-not-null.md)

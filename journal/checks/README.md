@@ -35,4 +35,5 @@ How the promises were tested, and what each check found.
 - [The tree, shuffles in lanes and probes, under faults](the-tree-and-shuffles-in-lanes.md)
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [A check of the new writes, splits and clients](writes-and-clients.md)
+- [A check of stored functions, questions about the graph, and sweeps](functions-graphs-and-sweeps.md)
 - [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
