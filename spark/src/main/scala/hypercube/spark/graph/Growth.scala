@@ -29,15 +29,15 @@ private[graph] object Growth {
   private val MostElements = 1 << 30
 
   def watched[T](work: Growth => T): T = {
-    val growth = new Growth(TaskContext.get)
+    val growth = new Growth(TaskContext.get())
     try work(growth)
     finally growth.release()
   }
 
   /** For work that keeps what it has built until its items have been read. */
   def watchedWhileRead[T](work: Growth => Iterator[T]): Iterator[T] = {
-    val growth = new Growth(TaskContext.get)
-    TaskContext.get.addTaskCompletionListener[Unit](_ => growth.release())
+    val growth = new Growth(TaskContext.get())
+    TaskContext.get().addTaskCompletionListener[Unit](_ => growth.release())
     work(growth) ++ {
       growth.release()
       Iterator.empty

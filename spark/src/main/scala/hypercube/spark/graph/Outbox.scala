@@ -27,7 +27,7 @@ private[graph] final class Outbox(shape: Hops.Shape, partitions: Int) {
 
     override def hasNext: Boolean = {
       while (hasMore && full.isEmpty) {
-        SparkSchedulerState.stopIfKilled(TaskContext.get)
+        SparkSchedulerState.stopIfKilled(TaskContext.get())
         hasMore = fill()
         if (!hasMore) open.indices.filter(open(_) != null).foreach(close)
       }
