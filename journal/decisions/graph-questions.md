@@ -9,7 +9,7 @@ One operator, in `spark/graph`, runs its own rounds as Spark jobs over chunks of
 
 - **A search** shuffles the transfers once, by the account that they leave. Each round passes over a partition's transfers with a hash table of its frontier, and sends the hops that it takes.
   There is no adjacency index, so the transfers can stream from disk. A round's visits are kept by value and never changed, and ties are broken by value, so Spark's lineage recovers them whatever order rows arrive in.
-- **The bound** is the transfers once, and once more for each start. It holds with times too, because an account that is reached again and earlier takes only the hops that its earlier visits could not. A search from one account that reaches everybody moved 24,000,000 rows under a bound of 24,000,001.
+- **The bound** is the transfers once, and once more for each start. It holds with times too, because an account that is reached again and earlier takes only the hops that its earlier visits could not. A search from one account that reaches everybody moved 24,000,000 rows under a bound of 24,000,001. On a cluster it [also allows for stored rows that are read from afar](../checks/functions-graphs-and-sweeps.md).
 - **Components** are merged as forests, in a tree of at most four levels. Label propagation takes as many rounds as the longest chain, so no useful bound can be told before it. The price is that the last task holds every account.
 
 Not built: the search over the layout's shards. A reduction's messages are masks of keys, and a search needs a start, a time and a parent with each, so it needs new messages in the layout's members.
