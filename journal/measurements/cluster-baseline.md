@@ -17,7 +17,7 @@ So a query cost the gateways 1.06 s, which is near DuckDB's 1.1 to 1.3 s for all
 ## Layered
 
 **The executor of `m1` died during the night,** with default settings, a heap of about 16 GB and no injected fault. The night went on and completed. The race had deleted the cluster's logs, so the cause is unknown;
-it now keeps them. The whole run took 862 s, with the peers' 165 s, their loading, our load and the cluster's start. ClickHouse ran all 50 queries of the sample.
+it now keeps them. The whole run took 862 s, with the peers' 165 s, their loading, our load and the cluster's start. ClickHouse ran all 50 queries of the sample. Scaled up, DuckDB took 182 s and 5,202 CPU seconds, and ClickHouse 1,136 and 29,899.
 
 ## What the race costs
 
@@ -67,3 +67,26 @@ The small securities race, cold, three turns on a quiet machine. All 100 sampled
 | Seconds | 162.3, 115.4, 133.6 | 79.7, 75.4, 77.8 |
 | CPU seconds | 3,252, 2,759, 2,940 | 1,639, 1,601, 1,731 |
 | The first result, s | 65, 48, 60 | 43, 40, 39 |
+
+## An earlier first result
+
+These are small races with default settings, in turn with `e7dc444a` on one virtual machine of 32 cores. Each run loaded a store of its own, timed DuckDB on a sample of 100 queries, and started a new cluster. All 100 sampled answers were right in every run.
+
+The clock runs from the start of `hypercube night` to its end, and includes the layout. The load and the cluster's start are outside it. Neither side was given idle time,
+but the newer build begins to warm itself up and to touch its heaps as its processes start, so a few seconds of that precede the clock.
+
+### The securities night
+
+`bench/run race --small --runs 1 --nights securities --peers duckdb --sample 100`
+
+| Turn | Commit | Wall, s | CPU, s | Executors | Gateways | First result, s | Layout, s | Spark's tasks | DuckDB: wall and CPU, s | Waited for the host, CPU s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `e7dc444a` | 93.1 | 1,906 | 1,425 | 356 | 48.8 | 32.8 | 3,119 | 17.1, 445 | 229 |
+| 1 | `7272ad1a` | 66.8 | 1,612 | 1,092 | 403 | 29.1 | 14.7 | 2,782 | 29.7, 542 | 258 |
+| 2 | `e7dc444a` | 86.3 | 1,818 | 1,337 | 360 | 39.6 | 25.4 | 3,122 | 23.5, 498 | 207 |
+| 2 | `7272ad1a` | 58.5 | 1,503 | 1,022 | 379 | 26.0 | 13.0 | 2,776 | 19.1, 481 | 33 |
+| 3 | `e7dc444a` | 82.0 | 1,818 | 1,329 | 362 | 39.9 | 25.2 | 3,139 | 27.5, 522 | 119 |
+| 3 | `7272ad1a` | 50.7 | 1,344 | 940 | 321 | 20.6 | 10.9 | 2,798 | 15.8, 412 | 2 |
+
+By medians the night went from 86.3 to 58.5 s, and from 4.1 to 2.7 times DuckDB's 21.3 s. The first result came 14 s sooner. The gateways' CPU time did not fall.
+The last column is how long the machine's cores waited for their host during the whole command. It was worse for the older build, so the ratio of 0.68 flatters the newer one: against the 77.8 s above it is 0.75.
