@@ -51,10 +51,7 @@ record SnapshotTable(Store store, String name, Snapshot snapshot)
         Map<String, String> properties = new HashMap<>(
                 Map.of("hypercube.snapshot", snapshot.metadata(), "hypercube.rows", Long.toString(snapshot.rows())));
         try {
-            long newest = contents().slices().stream()
-                    .mapToLong(this::versionOf)
-                    .max()
-                    .orElse(0);
+            long newest = store.onDisk(() -> store.snapshots().newestIn(snapshot));
             properties.put("hypercube.newest", Long.toString(newest));
         } catch (CodedException unknown) {
             // A damaged manifest of another version must not stop a query that does not ask for _version.

@@ -63,7 +63,12 @@ public final class SnapshotMetadata {
     /** If one of these lacks checksums, reading it is no reason to migrate again. */
     private volatile Set<Snapshot> migrated = Set.of();
 
-    private record Listed(SnapshotContents contents, List<FileList> lists) {}
+    /** @param newest the greatest version of its rows, or negative until that is asked for */
+    private record Listed(SnapshotContents contents, List<FileList> lists, AtomicLong newest) {
+        Listed(SnapshotContents contents, List<FileList> lists) {
+            this(contents, lists, new AtomicLong(-1));
+        }
+    }
 
     private final Map<Snapshot, Listed> contents = Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
 
@@ -211,6 +216,19 @@ public final class SnapshotMetadata {
         return slice.version() == SnapshotContents.File.OF_ITS_LOAD
                 ? history.numberOf(slice.file().load())
                 : slice.version();
+    }
+
+    /** The greatest version of a published snapshot's rows, or 0. It is remembered, since planning asks for it often. */
+    public long newestIn(Snapshot snapshot) throws IOException {
+        Listed table = listed(snapshot);
+        if (table.newest().get() < 0) {
+            long newest = 0;
+            for (FileSlice slice : table.contents().slices()) {
+                newest = Math.max(newest, versionOf(slice));
+            }
+            table.newest().set(newest);
+        }
+        return table.newest().get();
     }
 
     public DataFileVerifier verifier() {
