@@ -82,6 +82,9 @@ class ChangesTest {
         rows("CREATE VIEW uncompacted AS FROM t");
         assertRefused(ErrorCode.BAD_OPTION, "that of a table", "CALL compact('uncompacted')");
         rows("DROP VIEW uncompacted");
+        rows("CREATE FUNCTION uncompacted(n INT) RETURN n");
+        assertRefused(ErrorCode.BAD_OPTION, "that of a table", "CALL compact('uncompacted')");
+        rows("DROP FUNCTION uncompacted");
     }
 
     @Test
