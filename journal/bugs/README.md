@@ -216,6 +216,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A large join waited for ever for its own query's EXISTS or LIMIT](join-waits-for-own-limit.md)
 - [JDBC could not read `SELECT a.id, b.id`](jvm-client-refuses-repeated-names.md)
 - [A worker that lost a kept cell's file failed the query](kept-cell-unreadable.md)
+- [A table that a layout kept was merged a second time](kept-table-is-merged-again.md)
 - [A join whose key read two earlier tables became a Cartesian product](key-from-two-tables.md)
 - [A killed night went on saying that it ran](killed-night-says-running.md)
 - [With Kryo, every query failed](kryo-fails-every-query.md)

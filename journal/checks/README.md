@@ -25,6 +25,7 @@ How the promises were tested, and what each check found.
 - [Testing the join from outside](fuzzing.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)
 - [Looking for wrong answers in facts, seeks and the standing layout](facts-and-the-standing-layout.md)
+- [Trying to break feeds, compaction and merged shards](feeds-and-merges.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Lanes, double losses and crowds](lanes-and-crowds.md)
 - [The last check](last-check.md)
