@@ -1,7 +1,8 @@
 """The short runs that testing/run makes, by name. Each starts a cluster of its own, on cores of its own."""
 
 RUNS = {
-    "layered": "layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor",
+    # The runner turns the gateways' warm-up off. Here it runs beside the first load, night and fault.
+    "layered": "layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor --set spark.hypercube.gateway.warmUp=true",
     "strike": "strike --seed 1 --machines 4 --transfers 300000 --seconds 80",
     "layouts": "layouts --seed 1 --machines 4 --transfers 100000 --faults 3 --kinds kill_executor",
     "racks": "racks --seed 1 --cores 2 --transfers 100000 --faults 1 --set gateway.memory=1500m --set namenode.memory=512m",
