@@ -35,7 +35,7 @@ KINDS = {}
 @dataclasses.dataclass(frozen=True)
 class Kind:
     strike: object
-    needs: str
+    needs: str | None
     # How often `strike` deals it. A fault of weight 0 needs a layout in use, and is left to `layouts`.
     weight: int
     # Whether it can outlast the cluster's patience without taking that long to set in.
