@@ -19,13 +19,13 @@ ROWS, CHOSEN = 20_000, 10
 MIXED = "(SELECT /*+ REPARTITION(3, id) */ id FROM source)"
 LIMITED = f"SELECT id FROM {MIXED} LIMIT {CHOSEN}"
 NUMBERED = f"SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY id % {CHOSEN} ORDER BY 0) AS n FROM source) WHERE n = 1"
-DRAWN = f"SELECT id FROM (SELECT id, rand() AS lot FROM {MIXED}) ORDER BY lot LIMIT {CHOSEN}"
+TIED = f"SELECT id FROM {MIXED} ORDER BY id % 2 LIMIT {CHOSEN}"
 UNCHANGED = (ROWS, ROWS, 0)
 # With the rows, distinct ids and marks that each must leave.
 CHANGES = {
     f"UPDATE target SET mark = 1 WHERE id IN ({NUMBERED})": (ROWS, ROWS, CHOSEN),
     f"DELETE FROM target WHERE id IN ({LIMITED})": (ROWS - CHOSEN, ROWS - CHOSEN, 0),
-    f"MERGE INTO target t USING ({DRAWN}) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET mark = 1": (ROWS, ROWS, CHOSEN),
+    f"MERGE INTO target t USING ({TIED}) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET mark = 1": (ROWS, ROWS, CHOSEN),
 }
 
 
@@ -52,6 +52,8 @@ def attempt(scene: catalogue.Scene, spark: Session, change: str, deaths: int, fa
 def each_change_reads_one_draw(scene: catalogue.Scene) -> bool:
     """A calm run counts the reads. One death must cost only time, and that of every executor may fail the change whole."""
     spark = Session(scene.cluster.gateways()[0])
+    # One exchange would serve every copy of the subquery, and leave a single reading.
+    spark.conf.set("spark.sql.exchange.reuse", "false")
     spark.sql(f"CREATE TABLE source AS SELECT id FROM range(0, {ROWS}, 1, 16)")
     held = []
     for change, expected in CHANGES.items():

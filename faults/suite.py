@@ -6,6 +6,8 @@ RUNS = {
     "strike": "strike --seed 1 --machines 4 --transfers 300000 --seconds 80",
     "layouts": "layouts --seed 1 --machines 4 --transfers 100000 --faults 3 --kinds kill_executor",
     "racks": "racks --seed 1 --cores 2 --transfers 100000 --faults 1 --set gateway.memory=1500m --set namenode.memory=512m",
+    "wide": "wide --seed 1 --cores 2 --machines 4 --transfers 100000 --faults 4"
+    " --kinds kill_at_launch kill_at_relaunch freeze_at_tree_relay cut_at_shuffle_reader",
     "ledger": "ledger",
     # This seed aims both faults at a query that is joining.
     "strike-one-core": "strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor",
