@@ -58,7 +58,11 @@ class RelayingExecutorsTest {
         executors.awaitGreeted(EXECUTORS);
         Hops.defineIn(spark);
         expected = Outcome.pairwise(spark, RINGS);
-        var edges = "SELECT id AS src, id - id % 3 + (id + 1) % 3 AS dst, hash(id) AS mark FROM range(150000)";
+        defineEdges(150_000);
+    }
+
+    private void defineEdges(int rows) {
+        var edges = "SELECT id AS src, id - id % 3 + (id + 1) % 3 AS dst, hash(id) AS mark FROM range(" + rows + ")";
         Snapshots.hold(spark.sql(edges), 2 * EXECUTORS).createOrReplaceTempView("edges");
     }
 
@@ -104,7 +108,10 @@ class RelayingExecutorsTest {
         assertEquals(1, reduced.singleCells());
         assertFalse(reduced.report().blocks().get(0).events().toString().contains("reduced again"));
         var inAGrid = Outcome.of(inAGrid(), TRIANGLES).assertAnswer(Outcome.pairwise(spark, TRIANGLES));
-        assertEquals(0.75, crossings(inAGrid.assertOneRound()), 0.05);
+        // The tasks' code crosses the network too, and is all that does so for a few rows.
+        defineEdges(300);
+        double code = Outcome.of(inAGrid(), TRIANGLES).assertOneRound().figure("network_bytes");
+        assertEquals(0.75, crossings(inAGrid.assertOneRound()) - code / inAGrid.figure("shuffled_bytes"), 0.05);
     }
 
     private SparkSession inAGrid() {
