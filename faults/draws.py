@@ -50,7 +50,7 @@ def attempt(scene: catalogue.Scene, spark: Session, change: str, deaths: int, fa
 
 
 def each_change_reads_one_draw(scene: catalogue.Scene) -> bool:
-    """A calm run counts the reads. One death must cost only time, and that of every executor may fail the change whole."""
+    """A calm run counts the reads. One death must cost only time, and all may fail the change whole."""
     spark = Session(scene.cluster.gateways()[0])
     # One exchange would serve every copy of the subquery, and leave a single reading.
     spark.conf.set("spark.sql.exchange.reuse", "false")

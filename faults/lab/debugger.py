@@ -1,4 +1,4 @@
-"""Holds a JVM when one of its threads enters a method, so that a fault can strike at a moment that lasts microseconds."""
+"""Holds a JVM when a thread enters a method, so that a fault can strike at a moment that lasts microseconds."""
 
 import queue
 import re
