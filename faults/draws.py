@@ -18,7 +18,8 @@ ROWS, CHOSEN = 20_000, 10
 # The order in which a shuffle's blocks arrive decides each choice.
 MIXED = "(SELECT /*+ REPARTITION(3, id) */ id FROM source)"
 LIMITED = f"SELECT id FROM {MIXED} LIMIT {CHOSEN}"
-NUMBERED = f"SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY id % {CHOSEN} ORDER BY 0) AS n FROM source) WHERE n = 1"
+PLACE = f"row_number() OVER (PARTITION BY id % {CHOSEN} ORDER BY 0)"
+NUMBERED = f"SELECT id FROM (SELECT id, {PLACE} AS n FROM source) WHERE n = 1"
 TIED = f"SELECT id FROM {MIXED} ORDER BY id % 2 LIMIT {CHOSEN}"
 UNCHANGED = (ROWS, ROWS, 0)
 # With the rows, distinct ids and marks that each must leave.
@@ -30,9 +31,9 @@ CHANGES = {
 
 
 def attempt(scene: catalogue.Scene, spark: Session, change: str, deaths: int, fatal_read: int) -> tuple[int, str]:
-    """Kills so many executors at that read of stored rows, beginning with the reader. Gives the reads, and any error."""
+    """Kills so many executors at that read of stored rows, the reader first. Gives the reads, and any error."""
     cluster = scene.cluster
-    observe(lambda: spark.sql("CALL gateway()").first().executors == len(cluster.machines), "no executors", HANG_SECONDS)
+    observe(lambda: spark.sql("CALL gateway()").first().executors == len(cluster.machines), "too few", HANG_SECONDS)
     spark.sql("CREATE OR REPLACE TABLE target AS SELECT id, 0 AS mark FROM source")
     with contextlib.closing(wide.Ambush(scene, wide.MOMENTS["stored_rows"])) as ambush:
         ambush.await_readiness()
