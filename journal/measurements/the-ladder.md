@@ -262,3 +262,8 @@ No run has had both the rows of a full machine and the full number of machines, 
 
 **They hold.** At `9eabf64f` the small machines ran 200 queries over 60 million transfers in 226 s, with the digest of the earlier runs there, which took 227 s without security. The first result came after 99 s, and the loss was mended in 19.
 [The full size](the-full-night.md) did not end in the time that we had.
+
+## 40 small machines, with relayed broadcasts and the merge
+
+**Questions.** Above 32 executors, shuffles and broadcasts go over the peer port by default. Does a securities night then give right answers through a power cut, and what does a query cost the gateway? Does the next day's night merge its layout on real machines, and give the same answers?
+Only a few local executors have relayed, with a lowered threshold, and 40 are the fewest that do so unasked with room for a loss.
