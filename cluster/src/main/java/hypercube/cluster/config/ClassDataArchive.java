@@ -20,6 +20,9 @@ import java.util.zip.GZIPInputStream;
  * <p>{@code classes.txt.gz} says which classes to take, and is made by {@code cluster/list-classes}.
  */
 public record ClassDataArchive(NodeContext context) {
+    /** Making it takes about a gigabyte, which a smaller machine has promised to its executor. */
+    private static final int LEAST_MACHINE_MEBIBYTES = 7 << 10;
+
     String option() {
         return "-XX:SharedArchiveFile=" + file();
     }
@@ -32,6 +35,9 @@ public record ClassDataArchive(NodeContext context) {
 
     /** Makes it, at low priority, unless the build has one that suits this JVM or somebody else is making it. */
     public void ensure() throws IOException, InterruptedException {
+        if (MachineResources.Hardware.here().mebibytes() < LEAST_MACHINE_MEBIBYTES) {
+            return;
+        }
         Files.createDirectories(file().getParent());
         try (var turn = FileChannel.open(beside(".lock"), CREATE, WRITE)) {
             if (turn.tryLock() == null || java("-Xshare:on", option(), "-version")) {

@@ -18,6 +18,9 @@ public final class HeapTouchPlugin implements SparkPlugin {
     /** Heaps may promise more than the machine has. Pages that nobody needs yet must not get a process killed. */
     private static final double PART_LEFT_FREE = 1 / 16.0;
 
+    /** The machine's other processes start at the same time, and have yet to grow, as has the rest of this one. */
+    private static final long LEAST_BYTES_LEFT_FREE = 2L << 30;
+
     @Override
     public DriverPlugin driverPlugin() {
         return null;
@@ -33,11 +36,15 @@ public final class HeapTouchPlugin implements SparkPlugin {
         };
     }
 
+    static boolean hasRoom(long freeBytes, long totalBytes) {
+        return freeBytes > Math.max(LEAST_BYTES_LEFT_FREE, PART_LEFT_FREE * totalBytes);
+    }
+
     private static void touch() {
         try {
             var machine = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
             if (Runtime.getRuntime().maxMemory() > PART_OF_A_SOLE_EXECUTOR * machine.getTotalMemorySize()) {
-                HeapPages.populate(() -> machine.getFreeMemorySize() > PART_LEFT_FREE * machine.getTotalMemorySize());
+                HeapPages.populate(() -> hasRoom(machine.getFreeMemorySize(), machine.getTotalMemorySize()));
             }
         } catch (Exception | LinkageError failure) {
             LoggerFactory.getLogger(HeapTouchPlugin.class)

@@ -61,4 +61,11 @@ class WarmUpTest {
         assertTrue(HeapPages.populate(() -> true) >= (long) words.length * Long.BYTES);
         assertArrayEquals(new Random(1).longs(1 << 20).toArray(), words);
     }
+
+    @Test
+    void aSmallMachineKeepsRoomForItsOtherProcesses() {
+        assertFalse(HeapTouchPlugin.hasRoom(1500L << 20, 4L << 30));
+        assertFalse(HeapTouchPlugin.hasRoom(7L << 30, 128L << 30));
+        assertTrue(HeapTouchPlugin.hasRoom(3L << 30, 32L << 30));
+    }
 }
