@@ -1,6 +1,6 @@
 """Holds that a change reads one draw of a subquery that chooses its rows, although executors die between its readings.
 
-Two draws would change too few rows, or lose and double some, since a change first finds its files and then rewrites them.
+Two draws would change too few rows, or lose and double some, since a change finds its files and then rewrites them.
 """
 
 import contextlib
@@ -10,7 +10,6 @@ import wide
 from clients.connect import Session, in_background
 from history import HANG_SECONDS
 from lab import debugger, processes
-from lab.cluster import Cluster
 from lab.system import Missed, observe
 
 SETTINGS = (f"spark.executor.extraJavaOptions={debugger.AGENT}",)

@@ -2,15 +2,17 @@
 
 A launch or a relay's hop lasts microseconds, so a fault that waits for a running thread seldom meets one. `faults/run wide` and `faults/run draws` set a breakpoint
 in every executor with the JDK's `jdb`, and strike the first that stops there. The engine needs no hook for this, and the evidence names the thread and the method.
-A relaunch is known by an executor that is given one job's number twice. All runs had four machines, 100,000 transfers, and a computer with a load of 55 to 250.
+A relaunch is known by an executor that is given one job's number twice. All runs had four machines, 100,000 transfers, and a computer with a load of 55 to 280.
 
 | Run | Faults | Results that equal DuckDB's | Failed queries |
 |---|--:|--:|--:|
 | The suite's `wide` | 4 | 132 of 132 | 0 |
 | Ten other blows and moments, followed by the three below | 10 | 304 of 304 | 0 |
+| Two runs of eight more, with frozen and cut-off relays of shuffles and broadcasts | 8 | 335 of 335 | 1 |
 | `stored --seed 7 --faults 4`, with `directPeers=0` | 4 | 167 of 167 | 0 |
 
-The second run made no final list of versions, so its answers were compared by the versions that its loads were acknowledged as. The third left no scratch file.
+The second run made no final list of versions, so its answers were compared by the versions that its loads were acknowledged as. The last left no scratch file.
+The one failure was a `SLACK_EXHAUSTED` of a query that lost two executors, under `freeze_at_relaunch`.
 
 ## With a safeguard taken out
 
