@@ -40,3 +40,4 @@ How the promises were tested, and what each check found.
 - [A check of stored functions, questions about the graph, and sweeps](functions-graphs-and-sweeps.md)
 - [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
 - [Faults at the moments of a wide job, and between a change's readings](moments-of-a-wide-job.md)
+- [Trying to break saved shards](saved-shards.md)

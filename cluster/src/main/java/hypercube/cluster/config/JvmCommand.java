@@ -71,8 +71,10 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         if (role == DaemonRole.WORKER) {
             var shuffle = ShuffleFolder.of(context);
             environment.put("SPARK_LOCAL_DIRS", shuffle.toString());
+            // Saved shards outlast a cluster's end, so those of a local cluster must go when its home is deleted.
+            var beside = context.machine().address().startsWith("127.") ? folders.shuffle() : shuffle;
             environment.put(
-                    "HYPERCUBE_LAYOUT_FOLDER", shuffle.resolveSibling("layout").toString());
+                    "HYPERCUBE_LAYOUT_FOLDER", beside.resolveSibling("layout").toString());
         }
         return process;
     }

@@ -1,13 +1,13 @@
 package hypercube.core.layout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
@@ -33,11 +34,12 @@ final class SealedFile {
 
     private SealedFile() {}
 
-    /** The file appears whole, and a reader of one that it replaces is not disturbed. It is not synced. */
+    /** The file appears whole, and a reader of one that it replaces is not disturbed. It is its owner's alone, and not synced. */
     static void write(Path path, Contents contents) throws IOException {
         Path draft = path.resolveSibling(path.getFileName() + "." + UUID.randomUUID() + DRAFT);
         try {
-            try (var file = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(draft.toFile())))) {
+            Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            try (var file = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft, WRITE)))) {
                 var pieces = new PieceOutput(path, file);
                 var buffered = new BufferedOutputStream(pieces, PIECE_BYTES);
                 contents.writeTo(buffered);

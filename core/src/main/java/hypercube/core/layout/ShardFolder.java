@@ -32,7 +32,10 @@ import java.util.stream.Stream;
  */
 public final class ShardFolder {
     private static final String DESCRIPTION = "description";
-    private static final Pattern OWN_FILE = Pattern.compile("([0-9a-f]{32})\\.(?:(\\d{1,6})of\\d+\\.(\\d))?.*");
+
+    /** An operator may name a folder that has other files too. */
+    private static final Pattern OWN_FILE =
+            Pattern.compile("([0-9a-f]{32})\\.(?:(\\d{1,6})of\\d+\\.(\\d)|description)(?:\\.[0-9a-f-]{36}\\.draft)?");
 
     /** Queries need the disk more. */
     private static final int FREE_BYTES_PER_SAVED_BYTE = 4;
@@ -65,6 +68,13 @@ public final class ShardFolder {
 
     public void describe(String name, byte[] description) throws IOException {
         writeIfAbsent(descriptionOf(name), out -> out.write(description));
+    }
+
+    /** Deletes all but the files of these tables. */
+    public void keepOnly(Set<String> names) {
+        ownFiles().stream()
+                .filter(file -> !names.contains(file.group(1)))
+                .forEach(file -> root.resolve(file.group()).toFile().delete());
     }
 
     /** Deletes all but the files of these tables, and of those the shards that the layout's member does not hold. */

@@ -215,6 +215,28 @@ class MergedHistoriesTest {
         assertEquals(whole, nightFromFiles());
     }
 
+    @Test
+    void savedShardsServeARollbackInAnotherZoneButNoOtherStoreInTheSamePlace() throws IOException {
+        SETTINGS.forEach(System::setProperty);
+        session = (SparkSession) SessionFactory.embedded(home);
+        sql("CREATE TABLE hops AS " + nextDay());
+        replaceAccounts();
+        sql("INSERT INTO hops SELECT * FROM hops WHERE id % 7 = 0");
+        long whole = layoutRowsOfANight();
+        restart();
+
+        FileUtils.deleteDirectory(home.resolve("store").toFile());
+        restart();
+        sql("CREATE TABLE hops AS " + nextDay());
+        replaceAccounts();
+        sql("INSERT INTO hops SELECT * FROM hops WHERE id % 7 = 0");
+        assertEquals(whole, nightFromFiles(), "it has the same versions, names and counts");
+
+        sql("CALL rollback(2)");
+        session.conf().set("spark.sql.session.timeZone", "Asia/Kathmandu");
+        assertEquals(0, nightFromFiles());
+    }
+
     /** The rows that a night moves in an engine that has no layout yet. It leaves another such engine. */
     private long nightFromFiles() {
         assertFalse(StandingLayout.existsIn(session.sparkContext()));

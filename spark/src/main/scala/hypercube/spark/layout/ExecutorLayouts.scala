@@ -98,6 +98,7 @@ private[spark] final class ExecutorLayouts(
     case carry: LayoutCommand.Carry => Future.successful(members(generation).carry(carry, members(carry.donor)))
     case attach: LayoutCommand.Attach => members(generation).attach(attach, saver.folder).asScala
     case save: LayoutCommand.Save => Future.successful(saver.save(members(generation).layout, save))
+    case LayoutCommand.KeepSaved(names) => Future.successful(saver.keepOnly(names))
     case LayoutCommand.ListSaved =>
       Future(saver.folder.fold(java.util.Map.of[String, ShardFolder.Holding]())(_.holdings))(runtime.waitingThreads)
     case LayoutCommand.ReadSaved(name) =>

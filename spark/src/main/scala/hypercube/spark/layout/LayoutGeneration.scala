@@ -203,6 +203,8 @@ private[spark] final class LayoutGeneration(
     val (describers, others) = executors.splitAt(LayoutGeneration.Describers)
     runtime.tell(describers.toSet, ExecutorCommand.ForLayout(id, LayoutCommand.Save(names, descriptions)))
     runtime.tell(others.toSet, ExecutorCommand.ForLayout(id, LayoutCommand.Save(names, Map.empty)))
+    val strangers = runtime.scheduler.executors.diff(executors.toSet)
+    runtime.tell(strangers, ExecutorCommand.ForLayout(id, LayoutCommand.KeepSaved(names.values.toSet)))
   }
 
   def locate(reduction: Long, atom: Int, columns: Array[Int]): SurvivorLocation =

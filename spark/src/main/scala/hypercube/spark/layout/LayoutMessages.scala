@@ -56,6 +56,9 @@ object LayoutCommand {
    */
   final case class Save(names: Map[Int, String], descriptions: Map[Int, Array[Byte]]) extends LayoutCommand
 
+  /** Goes to the executors that are no members, which delete all but these tables from their folders. */
+  final case class KeepSaved(names: Set[String]) extends LayoutCommand
+
   /** Answered with the holdings of the executor's folder. Like the next, it is for no generation in particular. */
   case object ListSaved extends LayoutCommand
 

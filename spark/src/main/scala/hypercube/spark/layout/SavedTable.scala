@@ -2,6 +2,7 @@ package hypercube.spark.layout
 
 import java.io.{ByteArrayInputStream, ObjectInputFilter, ObjectInputStream}
 import java.nio.file.{Files, Path}
+import java.util.UUID
 
 import scala.util.Try
 
@@ -39,17 +40,20 @@ private[layout] object SavedTable {
       "hypercube.spark.logical.DataFile;hypercube.core.layout.*;scala.collection.**;scala.Tuple2*;scala.Option;scala.Some;" +
       "scala.None$;scala.runtime.ModuleSerializationProxy;java.lang.*;java.util.*;!*")
 
-  /** The jars of the core, the extension and the store. Where classes lie in folders, it only tells those apart. */
-  private lazy val build: String = {
-    val store = Try(Class.forName("hypercube.store.Store", false, getClass.getClassLoader)).toOption
-    val sources = (Seq(classOf[ShardFolder], classOf[FiledTable]) ++ store).map { own =>
+  /**
+   * The jars of the core, the extension and the store. Where classes lie in folders, it only tells those apart. A process whose
+   * jars have been deleted shares its files with no other.
+   */
+  private lazy val build: String = Try {
+    val store = Try[Class[_]](Class.forName("hypercube.store.Store", false, getClass.getClassLoader)).toOption
+    val sources = (Seq[Class[_]](classOf[ShardFolder], classOf[FiledTable]) ++ store).map { own =>
       Path.of(own.getProtectionDomain.getCodeSource.getLocation.toURI)
     }
     val contents = sources.distinct.map { path =>
       if (Files.isDirectory(path)) path else Hashing.farmHashFingerprint64.hashBytes(Files.readAllBytes(path))
     }
     (SPARK_VERSION +: contents).mkString(" ")
-  }
+  }.getOrElse(UUID.randomUUID.toString)
 
   /** Whether a layout that moves so many rows is worth its files. */
   def isWorthIt(context: SparkContext, movedRows: Long): Boolean =

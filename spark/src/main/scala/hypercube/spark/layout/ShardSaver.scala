@@ -1,10 +1,10 @@
 package hypercube.spark.layout
 
-import java.io.IOException
 import java.nio.file.Path
 import java.util.concurrent.{CancellationException, Executors, ThreadFactory, TimeUnit}
 
 import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
 
 import hypercube.core.layout.{LocalLayout, ShardFolder}
 import org.apache.spark.SparkConf
@@ -21,23 +21,29 @@ private[layout] final class ShardSaver(conf: SparkConf, threads: ThreadFactory) 
 
   private val writer = Executors.newSingleThreadExecutor(threads)
 
-  def save(layout: LocalLayout, command: LayoutCommand.Save): Unit = for (own <- folder) writer.execute { () =>
-    try {
-      own.keepOnly(command.names.values.toSet.asJava, layout)
-      for ((table, name) <- command.names.toSeq.sorted) {
-        command.descriptions.get(table).foreach(own.describe(name, _))
-        own.save(name, layout, table)
-      }
-    } catch {
-      case _: CancellationException => // A later layout has taken its place.
-      case failure: IOException => ShardSaver.log.warn(s"A layout's shards were not saved: ${failure.getMessage}")
+  def save(layout: LocalLayout, command: LayoutCommand.Save): Unit = {
+    inTurn(_.keepOnly(command.names.values.toSet.asJava, layout))
+    for ((table, name) <- command.names.toSeq.sorted) inTurn { own =>
+      command.descriptions.get(table).foreach(own.describe(name, _))
+      own.save(name, layout, table)
     }
   }
+
+  def keepOnly(names: Set[String]): Unit = inTurn(_.keepOnly(names.asJava))
 
   /** An embedded engine ends with its command, which may be sooner than its files are written. */
   def finish(): Unit = {
     writer.shutdown()
     writer.awaitTermination(ShardSaver.LongestFinishSeconds, TimeUnit.SECONDS)
+  }
+
+  /** Spark would end an executor for any exception that left the thread. */
+  private def inTurn(work: ShardFolder => Unit): Unit = for (own <- folder) writer.execute { () =>
+    try work(own)
+    catch {
+      case _: CancellationException => // A later layout has taken its place.
+      case NonFatal(failure) => ShardSaver.log.warn(s"A table's shards were not saved: $failure")
+    }
   }
 }
 
