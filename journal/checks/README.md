@@ -41,3 +41,4 @@ How the promises were tested, and what each check found.
 - [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
 - [Faults at the moments of a wide job, and between a change's readings](moments-of-a-wide-job.md)
 - [Trying to break saved shards](saved-shards.md)
+- [A check of lookups in the shards, eager counts and quorums by all keys](lookups-counts-and-quorums.md)

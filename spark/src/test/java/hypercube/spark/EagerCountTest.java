@@ -39,12 +39,24 @@ class EagerCountTest {
                 "SELECT risk, avg(units), count(*) FROM h LEFT JOIN kinds USING (kind) GROUP BY 1",
                 "SELECT risk, sum(share), try_sum(units) FROM h LEFT JOIN kinds USING (kind) GROUP BY 1",
                 "SELECT risk, count(*) FROM kinds LEFT JOIN h USING (kind) GROUP BY 1",
+                "SELECT risk, count(*) FROM h LEFT JOIN kinds USING (kind) GROUP BY 1 HAVING count(*) > 3000",
+                "SELECT risk, (SELECT count(*) + 1 FROM h LEFT JOIN kinds USING (kind) WHERE units = k.risk) FROM kinds k",
+                "SELECT count(*), sum(units + 1) FROM h WHERE units NOT IN (SELECT risk FROM kinds WHERE risk < 3) OR kind = 'K1'",
                 "SELECT count(*), sum(risk) FROM (SELECT 1 FROM h WHERE units > 99) LEFT JOIN kinds ON risk < 2"
             })
     void theAnswerIsThatOfListingEveryPath(String report) {
         var expected = Outcome.pairwise(spark, PATHS + report);
         Outcome.of(spark, PATHS + report).assertAnswer(expected);
         Outcome.inABatch(spark, PATHS + report).assertAnswer(expected);
+    }
+
+    /** The FILTER must guard the product of a term and its count, also where two DISTINCT counts have the rows expanded. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", count(DISTINCT kind), count(DISTINCT amount)"})
+    void aTermThatIsNotAddedCannotOverflow(String others) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        theAnswerIsThatOfListingEveryPath("SELECT sum(coalesce(risk, 9000000000000000000)) FILTER (WHERE risk >= 0)"
+                + others + " FROM h LEFT JOIN kinds USING (kind)");
     }
 
     /** Listing them would take days. */

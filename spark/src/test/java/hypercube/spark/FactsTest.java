@@ -139,6 +139,34 @@ class FactsTest {
             SELECT a.id, b.id FROM hop a JOIN hop b ON b.src = a.dst AND b.usd BETWEEN a.usd * 0.99 AND a.usd""") < FEW_SURVIVORS);
     }
 
+    /** The owner 9 has a limit that overflows, and no query wants it. The heavy account has NULLs and a NaN. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN accounts a ON a.id = p.src WHERE a.owner <> 9 AND a.most * 10 < p.id - 5000",
+                "JOIN accounts a ON a.id = p.src AND a.owner <> 9 WHERE coalesce(a.wide, 0) + p.amount > 1700",
+                "JOIN accounts a ON a.id = p.src JOIN accounts b ON b.id = p.dst WHERE a.share = b.share",
+                "JOIN accounts a ON a.id = p.src JOIN accounts b ON b.id = p.dst WHERE a.town = b.town",
+                "JOIN accounts a ON a.id = p.src JOIN accounts b ON b.id = p.dst WHERE a.owner <=> b.owner",
+                "JOIN accounts a ON a.id <=> p.src WHERE p.amount > a.wide + 800",
+                "JOIN accounts a ON a.id = p.dst LEFT JOIN accounts b ON b.id = p.src WHERE coalesce(b.owner, 3) = a.owner"
+            })
+    void oddKeysAndValuesOfALargeTableChangeNoAnswer(String rest) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        Snapshots.define(
+                spark,
+                "p",
+                "SELECT id, if(id % 6 = 0, 0, nullif(src, 5)) AS src, nullif(dst, 8) AS dst, amount FROM t");
+        Snapshots.define(spark, "accounts", """
+            SELECT CAST(nullif(id, 11) AS INT) AS id, nullif(id % 50, 0) AS owner,
+              (if(id % 2 = 0, 'T', 't') || id % 41) COLLATE UTF8_LCASE AS town,
+              if(id % 50 = 9, 9000000000000000000, id % 90) AS most, CAST(nullif(id, 0) AS DECIMAL(30, 8)) AS wide,
+              CASE id % 30 WHEN 0 THEN double('NaN') WHEN 1 THEN double('-0.0') WHEN 2 THEN 0D ELSE double(id) END AS share
+            FROM range(1000) WHERE id % 17 <> 3""");
+        var sql = "SELECT count(*), sum(p.id), sum(a.id) FROM p " + rest;
+        Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
     /** Only one shard finds the two partners, and all must do without the fact. */
     @ParameterizedTest
     @ValueSource(strings = {"0", "501"})
@@ -146,6 +174,19 @@ class FactsTest {
         defineAccounts("range(1000)");
         Snapshots.define(spark, "accounts", "FROM accounts UNION ALL SELECT " + key + ", 1, 'T', -900");
         survivors("SELECT count(*), sum(p.id) FROM p JOIN accounts a ON a.id = p.src WHERE p.amount > a.most + 800");
+    }
+
+    @Test
+    void rowsThatAreAddedToEitherTableAreLookedUpAnew() {
+        defineAccounts("range(900)");
+        var sql = "SELECT count(*), sum(p.id) FROM p JOIN accounts a ON a.id = p.src WHERE p.amount > a.most + 800";
+        survivors(sql);
+        Snapshots.define(spark, "accounts", "FROM accounts UNION ALL SELECT 950, 1, 'T', -900");
+        survivors(sql);
+        Snapshots.define(spark, "p", "FROM p UNION ALL SELECT 7000, 950, 1, 5");
+        survivors(sql);
+        Snapshots.define(spark, "accounts", "FROM accounts UNION ALL SELECT 950, 2, 'T', -900");
+        survivors(sql);
     }
 
     private void defineAccounts(String from) {

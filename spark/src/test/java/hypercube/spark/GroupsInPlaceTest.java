@@ -130,6 +130,21 @@ class GroupsInPlaceTest {
         }
     }
 
+    /** Equal keys here differ in their bytes or their types, or a join repeats a row that is alone in its table. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT payer, if(id % 2 = 0, payee, upper(payee)) COLLATE UTF8_LCASE AS k FROM pays",
+                "SELECT payer, amount AS k FROM pays UNION ALL SELECT payer, id FROM pays",
+                "SELECT payer, at AS k FROM pays UNION ALL SELECT payer, NULL FROM outs",
+                "SELECT payer, payee AS k FROM pays UNION ALL SELECT payee, payer FROM pays",
+                "SELECT payer, payee AS k FROM pays JOIN rates ON day = date(at)",
+                "SELECT payer, payee AS k FROM (SELECT *, rank() OVER (PARTITION BY payer ORDER BY id) AS r FROM pays) WHERE r > 1"
+            })
+    void aGroupThatHasItsCountOnlyByEveryKindOfRowIsKept(String rows) {
+        run("SELECT payer, count(*) FROM (%s) GROUP BY payer, k HAVING count(*) > 1".formatted(rows));
+    }
+
     @Test
     void aKeyThatIsOnlyGroupedByGetsACopyIfItHasManyValues() {
         for (String key : List.of("id", "id % 3")) {

@@ -65,6 +65,21 @@ class StagesTest {
         assertTrue(scan.rows() < 0.8 * scan.filteredRows(), scan::toString);
     }
 
+    /** A group reaches its count by a NULL key, by a union's other branch, or by a join that repeats its only row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "src, count(*) AS n FROM (SELECT src, nullif(dst % 2, 1) AS k FROM paid) GROUP BY src, k",
+                "src, count(*) AS n FROM (SELECT * FROM paid WHERE id % 4 > 0 UNION ALL SELECT * FROM paid WHERE id % 8 = 1) GROUP BY src, day",
+                "p.src, count(*) AS n FROM paid p JOIN paid q ON q.src = p.dst GROUP BY p.src, p.dst"
+            })
+    void aStageKeepsEveryGroupThatItsHavingDoes(String groups) {
+        run(
+                "WITH g AS (SELECT " + groups + " HAVING count(*) > 1)"
+                        + " SELECT * FROM g a JOIN g b ON b.src = a.src AND b.n >= a.n WHERE a.src % 7 < 5",
+                1);
+    }
+
     /** With no filter and no short list among its readers, nothing could thin the stage. */
     @ParameterizedTest
     @ValueSource(
