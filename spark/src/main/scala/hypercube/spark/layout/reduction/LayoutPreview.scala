@@ -97,9 +97,10 @@ private[spark] final class LayoutPreview(
   /** By a Spark job, which reads the first chunk of splits from all over the table. */
   private def sample(table: LaidOutTable): ColumnarRows = {
     val splits = RowSets.evenlySpaced(sampledSplits, table.scan.getNumPartitions).toSeq
-    val sampler = LayoutPreview.sampler(LayoutPreview.SampledRows / splits.size.max(1))
+    val columns = table.copies.columns.indices.toArray
+    val sampler = LayoutPreview.sampler(LayoutPreview.SampledRows / splits.size.max(1), columns)
     val blocks = session.sparkContext.runJob(table.scan, sampler, splits).toSeq.flatten
-    TileBlockReader.read(blocks.map(TileBlock.of(_, 0)).asJava, table.copies.columns.indices.toArray, 0)
+    TileBlockReader.read(blocks.map(TileBlock.of(_, 0)).asJava, columns, 0)
   }
 }
 
@@ -110,10 +111,12 @@ private[spark] object LayoutPreview {
   /** Limits say when a reduction stops. Neither ceilings nor covers depend on them. */
   private val AnyLimits = new ReductionPlan.Limits(0, 0, 0, false)
 
-  private def sampler(count: Int): (TaskContext, Iterator[ColumnarRows]) => Option[Array[Byte]] = (_, chunks) =>
+  private type Sampler = (TaskContext, Iterator[ColumnarRows]) => Option[Array[Byte]]
+
+  /** @param columns a scan may have more, which say where each row is stored */
+  private def sampler(count: Int, columns: Array[Int]): Sampler = (_, chunks) =>
     chunks.find(_.size > 0).map { rows =>
       val picks = RowSets.evenlySpaced(count, rows.size)
-      new TileBlockWriter()
-        .write(0, rows, rows.columns.indices.toArray, picks, new Array(picks.length), 0, picks.length)
+      new TileBlockWriter().write(0, rows, columns, picks, new Array(picks.length), 0, picks.length)
     }
 }
