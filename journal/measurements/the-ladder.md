@@ -267,3 +267,18 @@ No run has had both the rows of a full machine and the full number of machines, 
 
 **Questions.** Above 32 executors, shuffles and broadcasts go over the peer port by default. Does a securities night then give right answers through a power cut, and what does a query cost the gateway? Does the next day's night merge its layout on real machines, and give the same answers?
 Only a few local executors have relayed, with a lowered threshold, and 40 are the fewest that do so unasked with room for a loss.
+
+**At `d7d67b7b` the tables could not even be generated.** The kernel killed over 600 executors in five minutes. Each faulted its whole heap in as it started, 2.7 GB of the machine's 4, while the process that makes the class archive held 0.9 more, and never ended on the one busy core.
+Neither had shown locally, where executors share a large machine. Turning the gateway's warm-up off changed nothing, since that setting does not govern the heap. Now 2 GiB are left untouched, and a machine under 7 GiB makes no archive.
+
+| `5b140214`, 60 securities queries, 10 million trades, 40 workers | The first night | The next day's |
+|---|--:|--:|
+| Seconds; of which the store's changes | 101; 5 | 61; 17 |
+| The layout: seconds waited, and million rows | 33; 49.5 | 0.1; 1.4 |
+| The first result, s from the night's own start | 52 | 20 |
+| Spark's tasks for a query | 19 | 12 |
+| The gateway's CPU time for a query, s | 1.2 | 0.66 |
+| Whole answers equal to DuckDB's | 30 of 30 | 30 of 30 |
+
+**The relays hold and the merge works.** A worker lost power at 80 s of the first night, and no query failed or ran twice. The next day moved 2.8% of a whole layout's rows. The tables are too small to say what a query costs the gateway at full size, since few joins were wide.
+In this build a bug kept a night from looking ahead while its layout was built, which may be part of the 20 s between that and the first result.
