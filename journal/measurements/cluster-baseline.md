@@ -90,3 +90,19 @@ but the newer build begins to warm itself up and to touch its heaps as its proce
 
 By medians the night went from 86.3 to 58.5 s, and from 4.1 to 2.7 times DuckDB's 21.3 s. The first result came 14 s sooner. The gateways' CPU time did not fall.
 The last column is how long the machine's cores waited for their host during the whole command. It was worse for the older build, so the ratio of 0.68 flatters the newer one: against the 77.8 s above it is 0.75.
+
+### The unseen night
+
+The command was the same with `--nights unseen`, on another virtual machine.
+
+| Turn | Commit | Wall, s | CPU, s | Executors | Gateways | First result, s | Layout, s | Spark's tasks | DuckDB: wall and CPU, s | Waited for the host, CPU s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `e7dc444a` | 89.8 | 2,106 | 1,688 | 303 | 47.7 | 32.6 | 2,599 | 22.8, 549 | 82 |
+| 1 | `b55d27fd` | 72.7 | 1,998 | 1,531 | 345 | 29.7 | 20.7 | 2,353 | 17.8, 481 | 11 |
+| 2 | `e7dc444a` | 84.6 | 2,052 | 1,610 | 325 | 43.0 | 29.3 | 2,605 | 20.5, 537 | 19 |
+| 2 | `b55d27fd` | 70.2 | 1,936 | 1,491 | 333 | 28.1 | 20.1 | 2,353 | 18.7, 505 | 4 |
+| 3 | `e7dc444a` | 89.0 | 2,105 | 1,655 | 325 | 47.0 | 31.7 | 2,613 | 18.8, 506 | 37 |
+| 3 | `b55d27fd` | 77.8 | 2,111 | 1,609 | 374 | 33.7 | 22.6 | 2,365 | 19.6, 523 | 60 |
+
+By medians the night went from 89.0 to 72.7 s, and from 4.6 to 3.8 times DuckDB's 19.2 s. **All of the gain is before the first result:** from there to the end took 42 s before, and takes 42 to 44 s now.
+The CPU times' ranges overlap. The night is still unread, and only these totals were printed.
