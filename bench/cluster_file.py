@@ -1,4 +1,4 @@
-"""The few entries of a cluster's file that the benchmarks need. docs/operating.md describes the file."""
+"""The few entries of a cluster's file that the benchmarks need. docs/operating/cluster.md describes the file."""
 
 from pathlib import Path
 

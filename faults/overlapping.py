@@ -75,7 +75,7 @@ def kill_while_moving(scene: Scene) -> Iterator[Fault]:
 
 @fault(weight=0, lingers=False)
 def leave_and_join(scene: Scene) -> Iterator[Fault]:
-    """The last worker is removed as docs/operating.md says, and a machine with an empty disk is added in its place."""
+    """The last worker is removed as docs/operating/cluster.md says, and a machine with an empty disk replaces it."""
     cluster = scene.cluster
     scene = aimed.at(scene, list(cluster.machines)[-1])
     if not cluster.wait_until_whole() or not cluster.only_works(scene.machine.name):

@@ -51,7 +51,7 @@ def command_of(pid: int) -> str:
 
 @fault(weight=0, lingers=False)
 def upgrade_in_turn(scene: Scene) -> Iterator[Fault]:
-    """As docs/operating.md says: the NameNodes' machines first. Each restart is also recorded as a fault of its own."""
+    """As docs/operating/cluster.md says: the NameNodes' machines first. Each restart is also recorded as a fault."""
     build = install(CHECKOUT, scene.cluster.launcher.parent)
     namenodes = {process["machine"] for process in scene.cluster.processes(role="namenode")}
     aimed.restart_in_turn(scene, sorted(scene.cluster.machines, key=lambda name: name not in namenodes))

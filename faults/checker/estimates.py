@@ -142,7 +142,7 @@ def the_estimate_comes_first(case):
 
 def printed_too_late(query, report):
     """Progress is printed only now and then, so this goes by the clock: a block's join must fit between the printing
-    of its estimate and the reply. Under a fault a gateway may not wait for its client, as docs/sql.md says."""
+    of its estimate and the reply. Under a fault a gateway may not wait for its client (docs/reference/sql.md)."""
     join_millis = [ledger["phase_millis"].get("join", 0) for ledger in report["ledgers"]]
     # Blocks with equal estimates are paired so that the longest join gets the earliest printing.
     joins = sorted(zip(block_estimates(report), join_millis), key=lambda join: (join[0], -join[1]))

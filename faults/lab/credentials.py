@@ -33,7 +33,7 @@ def open_hdfs_page(address):
 
 
 def hadoop_settings(otherwise):
-    """The folder that docs/security.md puts on the class path of Hadoop's own tools."""
+    """The folder that docs/operating/security.md puts on the class path of Hadoop's own tools."""
     return _secrets / "hadoop" if _secrets else otherwise
 
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing bounded results. An analyst's tables had a limit, but their old versions did not count.
 
-**Fix.** `StoreReserve` keeps [a part of the store](../../docs/security.md#limits) from analysts. It is checked when a result, a copy, a note, a night or a change begins, and twice a second while a query writes.
+**Fix.** `StoreReserve` keeps [a part of the store](../../docs/operating/security.md#limits) from analysts. It is checked when a result, a copy, a note, a night or a change begins, and twice a second while a query writes.
 The first version stopped the query but not its tasks, one of which filled the disk through a deleted file. So a task that writes a result now asks at each row whether it is cancelled (`CollectJob`, `InterruptFileWrites`).
 On a real cluster it also believed the free room that DataNodes report, although each refuses blocks in its last GiB. That is now taken off.
 

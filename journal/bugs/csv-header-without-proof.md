@@ -16,7 +16,7 @@
 | A year | `customer,2000` above `staff,150` |
 | A word above numbers, though `--nulls` named it | `ada,pending` |
 
-**Fix.** These are gone. What remains is in [the manual's table](../../docs/loading.md#rows-and-columns). The main proof is that the line could not be loaded as a row: a word among amounts
+**Fix.** These are gone. What remains is in [the manual's table](../../docs/reference/csv.md#rows-and-columns). The main proof is that the line could not be loaded as a row: a word among amounts
 is refused anyway, so only one reading gives a table. Another file of the load may now prove the names of a file that has rows, which keeps folders loading in which one part has only text.
 
 | Option | |

@@ -9,7 +9,7 @@
 **Fix.** Where such a call meets a number and all its arguments are numbers or NULL, each argument is converted. A call that meets no number stays text.
 
 The tester also found that `to_date(ts) >= :at` drops the parameter's time of day. That is left as it is. The documents say that a parameter is converted to the type that it meets, a quoted value does the same,
-and a change would make `day = :at` match nothing. `docs/sql.md` now spells it out.
+and a change would make `day = :at` match nothing. `docs/reference/sql.md` now spells it out.
 
 **Test.** `TextParametersTest.leastAndGreatestOrderByValueWhereTheyMeetANumber`.
 

@@ -8,7 +8,7 @@ its key, and was told "version 6" with exit code 0. Nothing was written. One gat
 **Cause.** A process remembered manifests, and the newest number, for good, since the store itself never changes them.
 
 **Fix.** `VersionHistory` remembers when the newest manifest was written, and checks that before it trusts what it remembers. If the file has gone or is
-another, it forgets everything. A pin from before that is not shared with later readers. docs/store.md now says how to restore.
+another, it forgets everything. A pin from before that is not shared with later readers. docs/operating/store.md now says how to restore.
 
 **Test.** `BackupTest.aLoadThatTheRestoreUndidIsSavedAgain` and `aNumberThatAnotherProcessUsedAgainIsReadAnew`.
 

@@ -2,7 +2,7 @@
 
 **Found by.** The audit of `167f65e`.
 
-**How it showed.** On a cluster, nine of ten queries from `docs/spark-fixes.md` were wrong under `--pairwise`, and so were five of six with
+**How it showed.** On a cluster, nine of ten queries from `docs/reference/spark-fixes.md` were wrong under `--pairwise`, and so were five of six with
 `ORDER BY` and `OFFSET`.
 
 **Cause.** The fixes for Spark were turned off together with the join, by `spark.hypercube.enabled`.

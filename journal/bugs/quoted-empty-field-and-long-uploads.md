@@ -2,7 +2,7 @@
 
 **Found by.** The audit of `167f65e`.
 
-**How it showed.** A quoted empty field among numbers was loaded as NULL, though docs/store.md says that it is an empty string. The
+**How it showed.** A quoted empty field among numbers was loaded as NULL, though docs/operating/store.md says that it is an empty string. The
 other fault was found by reading: HDFS allows a file 10,000 blocks, and each 8 MiB of an upload was one. With the limit lowered to
 ten, an upload of twenty chunks failed.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Spark Connect computes a result at full speed, and keeps its responses in a map until the client has read them. `spark.driver.maxResultSize` bounds each result alone, and admission ends with the computation.
 
-**Fix.** `ResponseBuffer` takes that map's place, and holds each batch of rows against `UnreadResultBudget`, whose [limits](../../docs/sql.md#queries) cover all executions.
+**Fix.** `ResponseBuffer` takes that map's place, and holds each batch of rows against `UnreadResultBudget`, whose [limits](../../docs/reference/sql.md#queries) cover all executions.
 A result that does not fit fails with `LIMIT_REACHED`. Its jobs are cancelled, its unsent rows are dropped at once, and its client gets the error after the rows that were already sent.
 
 | Option, judged by reading | Why not |

@@ -64,7 +64,7 @@ one IN that should be NULL, two correlated LIMITs that lost their sort, and two 
 
 ## The files that CI leaves out, at `174657d2`
 
-All 267 pass without the extension, and 258 with it and the [fixes for Spark](../../docs/spark-fixes.md). They have 18,617 statements. These depart from their golden results:
+All 267 pass without the extension, and 258 with it and the [fixes for Spark](../../docs/reference/spark-fixes.md). They have 18,617 statements. These depart from their golden results:
 
 | File | Departure |
 |---|---|

@@ -243,7 +243,7 @@ Every way to pass without meeting all the checks is an `Excuse`. Each is counted
 | Excuse | What must hold | Cap |
 |---|---|--:|
 | Stock Spark fails too | It raises the same error. Internal errors must also begin with the same words | 0.5% |
-| Stock Spark misses the error by a bug of its own | DuckDB raises one when it follows the text, and Spark's own joins raise the same with only [the mends](../../docs/spark-fixes.md) installed | 0.05% |
+| Stock Spark misses the error by a bug of its own | DuckDB raises one when it follows the text, and Spark's own joins raise the same with only [the mends](../../docs/reference/spark-fixes.md) installed | 0.05% |
 | Stock Spark overflows where the engine answers | Stock Spark gives the engine's rows when its arithmetic wraps around instead | 0.05% |
 | Stock Spark [rounds a decimal](exact-casts.md#the-query-fuzzers-oracle) | The query has arithmetic to which the mends add places, and Spark's own joins give the engine's rows with only the mends installed | 0.5% |
 | Under 0.9 of the estimate was shuffled | Stock Spark's plan has a limit above a join, or some block was never read | 3% |
@@ -252,7 +252,7 @@ So estimates have a lower bound again, in nested queries and on clusters. On a c
 executor needs. We had guessed that nested queries stop early too often for a bound; none of the first 1,500 did.
 
 **Seed 3201747 was Spark's bug, and our guess about an empty input was wrong.** Stock Spark drops the sort and the correlation of the query's LATERAL
-([the second of its wrong answers](../../docs/spark-fixes.md)), keeps three rows of the whole table, and so never meets the row whose cast fails.
+([the second of its wrong answers](../../docs/reference/spark-fixes.md)), keeps three rows of the whole table, and so never meets the row whose cast fails.
 In the shrunk case, DuckDB shows that `'n/a 8'` passes every join before the cast. The error is right, and the engine is unchanged. `FuzzerTest` runs the seed.
 
 
@@ -392,7 +392,7 @@ such as a pivot that looks for its values, is allowed one first figure for each.
 
 ## NULLs and empty inputs
 
-The grammars above missed the wrong answers in [docs/spark-fixes.md](../../docs/spark-fixes.md) that concern NULLs, totals and set operations, because they never draw those
+The grammars above missed the wrong answers in [docs/reference/spark-fixes.md](../../docs/reference/spark-fixes.md) that concern NULLs, totals and set operations, because they never draw those
 forms. `NullLogicGrammar` draws them over tables of at most six rows, and DuckDB alone judges: `fuzzing/queries nulls`, with `stock` for a Spark without our code.
 
 | Engine | Seeds | Wrong answers |

@@ -50,7 +50,7 @@ The first three need no fault. They need a cluster, and a query in which a part 
    and since `62fe65b` does not call itself whole. That is a disclosure and no cure: the second estimate may be far larger, and the guarantees then listed it as a limit. The second run has since been [withdrawn](../bugs/rerun-outgrows-estimate.md).
 4. **A single cell counted no rows for a small table that it read whole.** `545fd4a` had mended that meanwhile.
 
-Not mended: under a covering query, a scan's `filtered_rows` are those that the cover left, which is not what [the field](../../docs/command-line.md) is said to be.
+Not mended: under a covering query, a scan's `filtered_rows` are those that the cover left, which is not what [the field](../../docs/reference/command-line.md) is said to be.
 
 ### Changes to tests
 
@@ -256,7 +256,7 @@ All since `0d6271b`, by reading. None moved a seed, or the limits 1.5, 1.1 and 2
 |---|---|
 | Families in the harness's nights (`9d78ce8`) | **Stricter.** Six more queries, under the same limits; the first four and all draws are as before |
 | `the_command_line_outlives_its_gateway` (`1ec442d`, `0bf0193`) | **Stricter.** The self-test's case that used to pass must now fail. But it looks only at queries, which is how the load above got by, and its excuse for a full disk has outlived its reason |
-| `Simulation` and `JoinStageSchedulerTest` get new beginnings and faults (`3752a65`) | **Stricter.** The old tests keep their draws and assertions. The test of a false accusation leaves out rounds with small cells, a [documented limit](../../docs/guarantees.md) |
+| `Simulation` and `JoinStageSchedulerTest` get new beginnings and faults (`3752a65`) | **Stricter.** The old tests keep their draws and assertions. The test of a false accusation leaves out rounds with small cells, a [documented limit](../../docs/reference/guarantees.md) |
 | `strays.py`, corrected twice before its first commit | **Sound.** It first shows that the client could not notice by itself. Only its final form was committed. It turns the client's retries off, and is skipped without root |
 | `AgendaTest`, `FetchGroupQueueTest` and `Executor` pass new arguments | **As strict.** No expectation changed |
 | `GatewaysTest`, `TileBlockFuzzTest` and `Trial` do more; the other tests are new | **Stricter.** They only add |

@@ -10,7 +10,7 @@ A review of `0206446c` found 26 limits in the documents that weaken a promise. W
 | 3 | After a loss of power, two coordinators go on without the third | [Gone](../bugs/cold-start-forgets-loads.md). They wait, unless an operator accepts the loss |
 | 4 | A load may be saved unacknowledged, and twice without a key | No bug. A reply can always be lost, so the outcome is reported as unknown, and a key settles it. [Twice](../decisions/requests-sent-twice.md) needs a client that has turned reattaching off and gives no key |
 | 5 | A deposed NameNode of another HDFS can hide a load | [Gone](../bugs/foreign-hdfs-deposed-namenode.md) for a user who may write. Open: `read-only-user-at-deposed-namenode`. See below for routers |
-| 6 | The audit log is not synced, and the backup steps omit users and results | Gone. The log [is synced](../bugs/audit-log-not-synced.md), though to one disk, and [the steps](../../docs/store.md#users-and-results) cover both. The command `backup` still copies neither |
+| 6 | The audit log is not synced, and the backup steps omit users and results | Gone. The log [is synced](../bugs/audit-log-not-synced.md), though to one disk, and [the steps](../../docs/operating/store.md#users-and-results) cover both. The command `backup` still copies neither |
 | 7 | Damage to an input's footer or unchecked page, or to an old file without a `.crc`, may go unseen | No fix is possible. Nothing records what those bytes were. What contradicts itself is refused, in [footers](../bugs/input-footer-miscounts-rows.md), [pages](../bugs/parquet-page-header.md) and [old files](../bugs/lost-checksum-files.md) |
 | 8 | After a restore, the numbers of later versions are used again | No bug. A backup cannot know what came after it. A night records its load's id, and refuses results of another |
 | 9 | A `WITH` that is read twice may choose anew, floating sums differ, and `randomSplit` overlaps | The first two are Spark's meaning of such a query, and [changing it gave wrong answers](../decisions/meeting-spark.md#drawing-the-line). The third is [mostly gone](../bugs/rdd-random-split-overlaps.md). Open: `random-split-overlaps` |
@@ -44,10 +44,10 @@ Since then, the static partition has been [mended](../bugs/failed-overwrite-lose
 |---|---|
 | A CSV file of lower-case text without a header loses its first row | [Its entry](../bugs/csv-first-rows-lost.md). Refusing all such files was weighed, and not tried |
 | A resumed night keeps the results of a registered UDF, or of another catalog's view, that has changed | [Its entry](../bugs/night-keeps-results-of-other-definitions.md) |
-| A night pins a site's table once for each of its names, so it may read two states | [Your own Spark](../../docs/own-spark.md#what-a-night-reads) |
+| A night pins a site's table once for each of its names, so it may read two states | [Your own Spark](../../docs/guide/own-spark.md#what-a-night-reads) |
 | A pandas aggregate without keys in a correlated subquery gives NULL over no rows | [Its entry](../bugs/rollup-totals.md) |
 | A crash while a `df.write` publishes leaves a part of its result, and an overwrite of a static partition deletes first | [Its entry](../bugs/stopped-overwrite-loses-result.md) |
-| On another HDFS, an erasure-coded file is not synced, and behind routers a deposed NameNode must be fenced | [The guarantees](../../docs/guarantees.md#1-an-acknowledged-load-survives-any-single-machines-crash) |
+| On another HDFS, an erasure-coded file is not synced, and behind routers a deposed NameNode must be fenced | [The guarantees](../../docs/reference/guarantees.md#1-an-acknowledged-load-survives-any-single-machines-crash) |
 | One analyst can use up the room that all analysts share | [Its entry](../bugs/analyst-fills-store.md) |
 
 ## Former bugs whose end no other entry records

@@ -31,7 +31,7 @@ a firm may have any of them for its name.
 
 ## The rule
 
-Every record is saved, unless an option leaves it out or it has the signs of a summary that [the manual](../../docs/loading.md#rows-and-columns) lists. That list is closed. A new report of a
+Every record is saved, unless an option leaves it out or it has the signs of a summary that [the manual](../../docs/reference/csv.md#rows-and-columns) lists. That list is closed. A new report of a
 summary that loaded is answered with `--footer` or `--skip`, and not with another guess. Nothing is lost this way, so the two entries have left the known issues.
 
 A header is different. Taking a row for names loses a record, and most files do carry proof, so [there the loader refuses](../bugs/csv-header-without-proof.md).

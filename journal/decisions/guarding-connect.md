@@ -49,7 +49,7 @@ cores; the greedy tasks held a share of the four throughout.
 ## Limits
 
 Spark takes no core from a task that has begun, so fairness holds only among short tasks. And with no isolation of memory, an analyst
-who wants to can bring a gateway down; docs/security.md says so.
+who wants to can bring a gateway down; docs/operating/security.md says so.
 
 ## Kerberos
 

@@ -118,7 +118,7 @@ take them, because we expect a partial sum of doubles to differ between attempts
 One mistake never reached a commit, but is worth knowing. An exchange's `numPartitions` runs its input. Asked in a planning rule, it ran
 the join early, Spark then reset the metrics, and adaptive execution took the finished stage for empty: no rows, and no error.
 
-What is left is among [the limits](../../docs/guarantees.md) of the second promise.
+What is left is among [the limits](../../docs/reference/guarantees.md) of the second promise.
 
 ## The second copy
 
@@ -169,7 +169,7 @@ A query with no block keeps Spark's plan, which `StockPlanCheck` holds for Spark
 | Outer rows were fenced before the optimiser ran | The copies are marked at the end of the pass that makes them, when the filters are already inside. Filters that all copies gain later are put in when the part is stored |
 | A floating sum was a choice | It is none. It still gets a block's input its second copy, because a last digit may decide a row's cell or a tile's checksum |
 | `KeepOrderUnderLimit` and `SortBeforeRandomValues` ran everywhere | Only above one of our operators |
-| Mends for Spark's own wrong answers were part of the join | [An extension of their own](../../docs/spark-fixes.md) |
+| Mends for Spark's own wrong answers were part of the join | [An extension of their own](../../docs/reference/spark-fixes.md) |
 
 **A wrong guess.** We took "Spark inlines a WITH" to mean that it computes it for each reader. Where the copies stay alike, as in
 `src IN (SELECT id FROM top) AND dst IN (SELECT id FROM top)`, it broadcasts one and reuses it, which a block's inputs cannot. So subqueries and LIMITs that are

@@ -67,4 +67,4 @@ Overwrites on a local disk, in turn with Spark's own committer in one embedded e
 
 Each changed folder costs a marker or two, which the driver writes, moves and deletes one at a time. On a local disk it also syncs each new file, which Spark does not.
 
-A reader that lists a folder during an append now fails, where it used to get a part of that append. [The manual](../../docs/writing-files.md#limits) lists the readers that a marker cannot reach.
+A reader that lists a folder during an append now fails, where it used to get a part of that append. [The manual](../../docs/reference/writing-files.md#limits) lists the readers that a marker cannot reach.

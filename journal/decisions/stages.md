@@ -54,7 +54,7 @@ bench/run race --nights layered --scale 2 --queries 60 --runs 0 --profile 60 --o
 | A chain of five over pairs | 0.3 | 2.6 | 4.3 | 4.7 | 5.1 | 2.0 |
 | All 34 whose hops are layered | 14.7 | 252 | about 115 | 82 | 69 | 38 |
 
-The [vector operators](../../docs/operators.md) and the joins in place are other changes, and the last column also has cheaper bounds and other flags for the JIT. So only the steps to the
+The [vector operators](../../docs/internals/operators.md) and the joins in place are other changes, and the last column also has cheaper bounds and other flags for the JIT. So only the steps to the
 first and the third column of stages are theirs alone. In the last run no query read its tables unreduced. One more run, on cores that other tests shared, took 75.
 
 ## Wrong guesses

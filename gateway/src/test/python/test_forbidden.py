@@ -1,4 +1,4 @@
-"""Each act that docs/security.md forbids an analyst, tried with the stock client."""
+"""Each act that docs/operating/security.md forbids an analyst, tried with the stock client."""
 
 import grpc
 import pytest

@@ -81,7 +81,7 @@ final class DemoCommand extends ClientCommand {
                 Map.of("status", "complete", "version", version, "rings", rings.report(), "night", night),
                 "%s%nIts queries and results are in %s."
                                 .formatted(night.text(), folder)
-                                .indent(3) + "\nNext, try `./hypercube shell`, or follow docs/tutorial.md.");
+                                .indent(3) + "\nNext, try `./hypercube shell`, or follow docs/start/tutorial.md.");
     }
 
     private long load(Path data, FailoverSession gateways, ProgressWatcher watcher) throws IOException {

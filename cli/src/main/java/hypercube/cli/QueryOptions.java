@@ -27,7 +27,7 @@ final class QueryOptions {
     @Option(
             names = "--since",
             paramLabel = "V",
-            description = "Only the tuples that use a row added after this version; see docs/since.md.")
+            description = "Only the tuples that use a row added after this version; see docs/guide/since.md.")
     Long since;
 
     @Option(
@@ -59,7 +59,10 @@ final class QueryOptions {
             description = "A query that has run for this long fails. The other queries of a night go on.")
     Duration timeout;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "A session setting; see docs/reference/settings.md.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     @Option(names = "--param", paramLabel = "NAME=VALUE", description = "Binds :NAME to this text.")

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the sh blocks of docs/tutorial.md, which must print each line of its text blocks, and opens its drawing. */
+/** Runs the sh blocks of docs/start/tutorial.md, which must print its text blocks' lines, and opens its drawing. */
 @Tag("slow")
 class TutorialTest {
     private static final String CLEANING_UP = "rm -r tutorial";
@@ -21,7 +21,7 @@ class TutorialTest {
 
     @Test
     void itsCommandsPrintWhatItSays(@TempDir Path folder) throws Exception {
-        var tutorial = Files.readString(Terminal.ROOT.resolve("docs/tutorial.md"));
+        var tutorial = Files.readString(Terminal.ROOT.resolve("docs/start/tutorial.md"));
         Files.createSymbolicLink(folder.resolve("hypercube"), Terminal.ROOT.resolve("hypercube"));
         var terminal = new Terminal(folder);
         try {

@@ -25,7 +25,7 @@ class TpcQueriesTest {
   private val chosen = sys.props.getOrElse("queries", "").r.unanchored
   private val scaleFactor = sys.props.getOrElse("scale", "0.1")
 
-  /** Stock Spark drops places of these columns, which the fixes keep. See docs/spark-fixes.md, 19. */
+  /** Stock Spark drops places of these columns, which the fixes keep. See docs/reference/spark-fixes.md, 19. */
   private val keptPlaces = Map(
     "tpcds/q58" -> (DecimalType(38, 17), DecimalType(38, 21)),
     "tpcds/q61" -> (DecimalType(38, 19), DecimalType(38, 20)),

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
 
-/** What an operator can set on a gateway. docs/settings.md is generated from this list. */
+/** What an operator can set on a gateway. docs/reference/settings.md is generated from this list. */
 public enum GatewaySetting {
     STORE("store", "", "The folder or URL that holds the load versions, the users, and the analysts' results."),
     NAME("gateway.name", "embedded", "The gateway's name in metrics and in the audit log. No two may share one."),

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cases of docs/spark-fixes.md that depend on the plan. Once Spark plans one as we do, its fix can go. */
+/** The cases of docs/reference/spark-fixes.md that depend on the plan. Once Spark plans one alike, its fix goes. */
 @Tag("slow")
 class SparkFixesTest {
     private final SparkSession fixed = LocalSpark.session();

@@ -52,7 +52,9 @@ record EmbeddedStore(Path home) {
             }
             try {
                 Files.writeString(
-                        store(), "This home's cluster has taken the store over. See docs/operating.md.\n", CREATE_NEW);
+                        store(),
+                        "This home's cluster has taken the store over. See docs/operating/cluster.md.\n",
+                        CREATE_NEW);
             } catch (FileAlreadyExistsException madeAgain) {
                 // The next round sets it aside.
             }

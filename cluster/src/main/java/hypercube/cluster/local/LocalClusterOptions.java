@@ -54,7 +54,7 @@ public record LocalClusterOptions(Optional<Integer> machines, Optional<Integer> 
         }
         return lines.entrySet().stream()
                 .map(line -> line.getKey() + " = " + line.getValue().replace("\\", "\\\\") + "\n")
-                .collect(Collectors.joining("", "# A cluster on this computer. See docs/operating.md.\n", ""));
+                .collect(Collectors.joining("", "# A cluster on this computer. See docs/operating/cluster.md.\n", ""));
     }
 
     public LocalClusterOptions {

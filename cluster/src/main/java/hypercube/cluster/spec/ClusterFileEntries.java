@@ -49,7 +49,7 @@ final class ClusterFileEntries {
     void requireAllTaken() {
         if (!untaken.isEmpty()) {
             throw ClusterUsageException.of(
-                    "there is no setting '%s'; docs/operating.md lists them", untaken.firstKey());
+                    "there is no setting '%s'; docs/operating/cluster.md lists them", untaken.firstKey());
         }
     }
 

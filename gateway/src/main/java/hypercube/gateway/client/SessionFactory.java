@@ -25,7 +25,7 @@ import org.apache.spark.sql.catalyst.CatalystTypeConverters;
 import org.apache.spark.sql.catalyst.plans.logical.CommandResult;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Opens a session that speaks the SQL of docs/sql.md, either in this process or at a gateway. */
+/** Opens a session that speaks the SQL of docs/reference/sql.md, either in this process or at a gateway. */
 public final class SessionFactory {
     private SessionFactory() {}
 

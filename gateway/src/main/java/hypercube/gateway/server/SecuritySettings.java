@@ -28,7 +28,7 @@ import org.sparkproject.connect.grpc.util.AdvancedTlsX509TrustManager;
 import org.sparkproject.connect.grpc.util.CertificateUtils;
 import scala.runtime.BoxedUnit;
 
-/** Closes what Spark leaves open, before it starts. docs/security.md tells what is left to the network. */
+/** Closes what Spark leaves open, before it starts. docs/operating/security.md tells what is left to the network. */
 final class SecuritySettings {
     private static final int MIN_TOKEN_LENGTH = 16;
 

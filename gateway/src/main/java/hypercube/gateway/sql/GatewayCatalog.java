@@ -18,7 +18,7 @@ import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 
-/** The store's tables, and the procedures of docs/sql.md beside them. */
+/** The store's tables, and the procedures of docs/reference/sql.md beside them. */
 public final class GatewayCatalog extends VersionCatalog implements ProcedureCatalog {
     static final Map<String, Procedure> PROCEDURES = Stream.of(
                     QueryProcedures.ALL,

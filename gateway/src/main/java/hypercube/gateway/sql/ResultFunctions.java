@@ -28,7 +28,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
-/** One call of the table function {@code results} or {@code result_changes}, which docs/results.md describes. */
+/** One call of the table function {@code results} or {@code result_changes}, which docs/guide/results.md describes. */
 final class ResultFunctions {
     private interface Body {
         Dataset<Row> rows(ResultFunctions call) throws IOException;

@@ -1,2 +1,2 @@
-/** The procedures of docs/sql.md, and what installs them in a session. */
+/** The procedures of docs/reference/sql.md, and what installs them in a session. */
 package hypercube.gateway.sql;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The recipe of docs/security.md: a gateway and an executor, each a process, over an HDFS that wants Kerberos. */
+/** The recipe of docs/operating/security.md: a gateway and an executor, each a process, over a Kerberised HDFS. */
 @Tag("slow")
 @Timeout(240)
 class KerberosLoginTest {

@@ -29,7 +29,7 @@ class DocumentsTest {
                         SessionSettingsGuard.isChangeable(setting.name()) ? "yes" : "no",
                         setting.doc()));
         assertTable(
-                "settings.md",
+                "reference/settings.md",
                 "| Setting | Default | Analysts may change it | |",
                 Stream.concat(Stream.of(version, format), engine));
     }
@@ -37,7 +37,7 @@ class DocumentsTest {
     @Test
     void theGatewaysSettingsAreCurrent() throws IOException {
         assertTable(
-                "settings.md",
+                "reference/settings.md",
                 "| Setting | Default | |",
                 Stream.of(GatewaySetting.values())
                         .map(setting -> row(code(setting.key()), code(setting.fallback()), setting.doc())));
@@ -46,7 +46,7 @@ class DocumentsTest {
     @Test
     void theProceduresAreCurrent() throws IOException {
         assertTable(
-                "sql.md",
+                "reference/sql.md",
                 "| Procedure | For | |",
                 GatewayCatalog.PROCEDURES.values().stream()
                         .map(procedure -> row(
@@ -71,7 +71,10 @@ class DocumentsTest {
         if (Boolean.getBoolean("rewrite")) {
             Files.writeString(file, current);
         }
-        assertEquals(current, Files.readString(file), "See the top of docs/settings.md for how to bring it up to date");
+        assertEquals(
+                current,
+                Files.readString(file),
+                "See the top of docs/reference/settings.md for how to bring it up to date");
     }
 
     private static String row(String... cells) {

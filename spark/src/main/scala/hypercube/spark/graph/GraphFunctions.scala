@@ -12,7 +12,7 @@ import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
-/** The SQL table functions `reach`, `shortest_paths` and `components`, which docs/graph.md describes. */
+/** The SQL table functions `reach`, `shortest_paths` and `components`, which docs/guide/graph.md describes. */
 object GraphFunctions {
   private val Required = Seq("transfers", "src", "dst")
   private val OfASearch = Seq("from", "to", "max_length", "time", "direction", "max_fanout")

@@ -3,7 +3,7 @@ package hypercube.spark.rings
 import hypercube.spark.logical.TableFunction
 import org.apache.spark.sql.catalyst.plans.logical._
 
-/** The SQL table functions `rings` and `paths`, which docs/rings.md describes. */
+/** The SQL table functions `rings` and `paths`, which docs/guide/rings.md describes. */
 object SearchFunctions {
   private val Required = Seq("transfers", "src", "dst")
   private val Optional = Seq("min_length", "max_length", "time", "window", "amount", "tolerance", "ordered")

@@ -7,7 +7,7 @@ import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.types.{ByteType, IntegerType, LongType, ShortType}
 
 /**
- * A query over only those of its tuples that use a row added after a version, as docs/since.md describes. It lasts
+ * A query over only those of its tuples that use a row added after a version (docs/guide/since.md). It lasts
  * until the end of analysis, when [[ExpandSince]] replaces it.
  */
 final case class Since(version: Long, child: LogicalPlan) extends UnaryNode {
