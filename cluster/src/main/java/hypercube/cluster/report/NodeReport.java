@@ -14,9 +14,4 @@ public record NodeReport(
         Map<DaemonRole, DaemonHealth> daemons,
         List<RunningProcess> processes,
         List<CrashLoop> crashLoops,
-        boolean formatted) {
-    /** A supervisor of an older build reports no crash loops. */
-    public NodeReport {
-        crashLoops = crashLoops == null ? List.of() : crashLoops;
-    }
-}
+        boolean formatted) {}

@@ -6,7 +6,6 @@ import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -70,15 +69,13 @@ public final class NodeStatusClient {
         return answers.keySet().stream().filter(answers::get).toList();
     }
 
-    /** A supervisor of an earlier build does not know the question, and has no news. */
     public Map<Machine, JournalNews> journalNews(List<Machine> coordinators) {
-        Optional<JournalNews> none = Optional.of(new JournalNews(List.of(), List.of()));
-        return ask(coordinators, "GET", "news", JournalNews.class, none);
+        return ask(coordinators, "GET", "news", JournalNews.class);
     }
 
-    /** The coordinators that each machine is bound to. The text is empty if it is not bound, or of an earlier build. */
+    /** The coordinators that each machine is bound to. The text is empty if it is not bound. */
     public Map<Machine, String> fixedCoordinators(List<Machine> machines) {
-        return ask(machines, "GET", "coordinators", String.class, Optional.of(""));
+        return ask(machines, "GET", "coordinators", String.class);
     }
 
     /** Whether a NameNode that answers has an image of the file tree from which it may start. */
@@ -140,26 +137,19 @@ public final class NodeStatusClient {
     }
 
     private <T> Map<Machine, T> ask(List<Machine> machines, String method, String question, Class<T> type) {
-        return ask(machines, method, question, type, Optional.empty());
-    }
-
-    private <T> Map<Machine, T> ask(
-            List<Machine> machines, String method, String question, Class<T> type, Optional<T> ifUnknown) {
         var asked = new LinkedHashMap<Machine, CompletableFuture<Optional<T>>>();
         for (var machine : machines) {
             var url = spec.endpoint(machine, Port.NODE) + "/" + question;
-            asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type, ifUnknown), askers));
+            asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type), askers));
         }
         var answers = new LinkedHashMap<Machine, T>();
         asked.forEach((machine, answer) -> answer.join().ifPresent(value -> answers.put(machine, value)));
         return answers;
     }
 
-    private <T> Optional<T> ask(String method, String url, Class<T> type, Optional<T> ifUnknown) {
+    private <T> Optional<T> ask(String method, String url, Class<T> type) {
         try {
             return Optional.ofNullable(HttpRequests.JSON.readValue(http.send(method, url), type));
-        } catch (FileNotFoundException unknownQuestion) {
-            return ifUnknown;
         } catch (IOException silent) {
             return Optional.empty();
         }

@@ -59,7 +59,7 @@ class ClusterStatusTest {
     void aMachineThatHasLeftTheFileIsNotCountedOn() {
         var three = ClusterFile.parse("machines = m[1-3]", Path.of("/"));
         var status = new ClusterStatus(three, statusOf(three.machines()).reports());
-        assertTrue(status.whole(), "a supervisor of an earlier build tells no number");
+        assertTrue(status.whole(), "no supervisor tells a number");
         countOn(4, status);
         assertFalse(status.whole());
     }
