@@ -34,3 +34,13 @@ The computer was overloaded, with a load of 100 to 200 on 32 cores.
 
 The last also showed that a client waits without a limit for a peer that accepts its connection and never speaks, if its JVM has a `spark.*` property. Spark's client sends those
 before `GatewayFinder`'s time limit begins. The launcher sets none.
+
+## A known issue's test that passed by chance
+
+`04033450` passed the whole suite here, and then failed in CI because `ArbitraryChoicesTest.andOutlivesAnExecutor`, which is expected to fail, passed.
+It killed the first executor that ran a cell and had ever read a changing RDD, in this test or an earlier one. Nothing made that executor hold any of this query's rows. If it held none, nothing was read again.
+Run 25 times, it failed as expected each time, so we forced the case: with the RDD in one partition and any executor allowed to die, 4 of 5 runs passed. CI's own placement was not recorded.
+The test now asks Spark which executor holds the kept rows, and kills that one between two jobs. It also names the very error that it expects.
+
+We then read every other marked test for chance. `UnreadableInputTest` looked once at where Spark put two tasks, and would have passed had both gone to the healthy executor. It now asks until the cut-off one gets work.
+The others run in one process, or fail by a size, a setting or a state that they set up themselves.

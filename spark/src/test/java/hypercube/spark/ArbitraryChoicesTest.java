@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Sets;
 import hypercube.spark.logical.Repeatability;
 import hypercube.testing.KnownIssue;
 import java.io.File;
@@ -62,9 +63,6 @@ import scala.jdk.javaapi.CollectionConverters;
 class ArbitraryChoicesTest {
     private static final String TOP = "SELECT id FROM acc ORDER BY risk DESC LIMIT 100";
     private static SparkSession spark;
-
-    /** Each executor has its own. */
-    private static volatile boolean hasFetchedHere;
 
     @TempDir
     static Path folder;
@@ -432,9 +430,7 @@ class ArbitraryChoicesTest {
     void whatAnRddsFunctionGivesIsKeptForAllPasses() {
         defineFetched();
         try (var query = Hypercube.scope(spark)) {
-            var before = Set.copyOf(JavaSparkContext.fromSparkContext(spark.sparkContext())
-                    .getPersistentRDDs()
-                    .keySet());
+            var before = keptRdds();
             spark.sql("SELECT l.id FROM fetched l JOIN acc a ON a.id = l.partner")
                     .queryExecution()
                     .toRdd();
@@ -444,17 +440,29 @@ class ArbitraryChoicesTest {
         }
     }
 
+    /** The executor that dies is one that holds kept rows, and no job runs meanwhile, so they are surely lost. */
     @Test
-    @KnownIssue(name = "changing-rdd-read-again", failsWith = "The RDD was read again")
+    @KnownIssue(name = "changing-rdd-read-again", failsWith = "Part of an input was read again")
     void andOutlivesAnExecutor() {
         defineFetched();
-        UDF0<Boolean> hasFetched = () -> hasFetchedHere;
-        spark.udf()
-                .register("has_fetched", udf(hasFetched, DataTypes.BooleanType).asNondeterministic());
-        var ids = """
-                SELECT if(has_fetched(), crash_once(l.id + a.id - l.partner), l.id) AS id
-                FROM fetched l JOIN acc a ON a.id = l.partner""";
-        assertDoesNotThrow(() -> assertEachIdOnceThoughAnExecutorDies(ids), "The RDD was read again");
+        var before = keptRdds();
+        withKeyFilters(() -> {
+            var joined = spark.sql("SELECT l.id FROM fetched l JOIN acc a ON a.id = l.partner")
+                    .rdd();
+            var holder = Sets.difference(keptRdds(), before).stream()
+                    .map(id -> SparkEnv.get().blockManager().master().getLocations(new RDDBlockId(id, 0)))
+                    .flatMap(copies -> CollectionConverters.asJava(copies).stream())
+                    .findFirst()
+                    .orElseThrow();
+            assertTrue(new ExecutorProcesses(spark).kill(holder.executorId()), "an executor died");
+            assertEquals(200_000, assertDoesNotThrow(joined::count));
+        });
+    }
+
+    private static Set<Integer> keptRdds() {
+        return Set.copyOf(JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .getPersistentRDDs()
+                .keySet());
     }
 
     /** Any one reading has 200 accounts, and each has its partner. */
@@ -581,10 +589,9 @@ class ArbitraryChoicesTest {
 
     /** Its function gives other rows each time, as one that asks a database may. */
     private static void defineFetched() {
-        var rows = spark.range(0, 200_000, 1, 16).javaRDD().map(id -> {
-            hasFetchedHere = true;
-            return RowFactory.create(id, ThreadLocalRandom.current().nextLong(200_000));
-        });
+        var rows = spark.range(0, 200_000, 1, 16)
+                .javaRDD()
+                .map(id -> RowFactory.create(id, ThreadLocalRandom.current().nextLong(200_000)));
         spark.createDataFrame(rows, StructType.fromDDL("id BIGINT, partner BIGINT"))
                 .createOrReplaceTempView("fetched");
     }

@@ -2,7 +2,6 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -71,15 +70,22 @@ class UnreadableInputTest {
             Files.createFile(folder.resolve(cutOff + NO_BLOCKS));
             URI file = URI.create("linked://" + Files.write(folder.resolve("rows"), new byte[1]));
             var hadoop = new SerializableConfiguration(spark.sparkContext().hadoopConfiguration());
-            try {
-                oneTaskEach.foreach(any -> FileSystem.get(file, hadoop.value())
-                        .open(new org.apache.hadoop.fs.Path(file))
-                        .close());
-            } catch (Exception everyAttemptRanThere) {
-                assertInstanceOf(BlockMissingException.class, everyAttemptRanThere.getCause());
-            }
-            assertTrue(Files.exists(folder.resolve("struck")), "The fault did not strike");
-            assertFalse(executors.collect().contains(cutOff), "The cut-off executor still gets work");
+            // Spark chooses where a task runs, so one job may miss that executor by chance.
+            Eventually.holds("the fault struck", () -> {
+                try {
+                    oneTaskEach.foreach(any -> FileSystem.get(file, hadoop.value())
+                            .open(new org.apache.hadoop.fs.Path(file))
+                            .close());
+                } catch (Exception everyAttemptRanThere) {
+                    assertInstanceOf(BlockMissingException.class, everyAttemptRanThere.getCause());
+                }
+                return Files.exists(folder.resolve("struck"));
+            });
+            assertThrows(
+                    AssertionError.class,
+                    () -> Eventually.holds(
+                            "it gets work", () -> executors.collect().contains(cutOff)),
+                    "The cut-off executor still gets work");
         }
     }
 
