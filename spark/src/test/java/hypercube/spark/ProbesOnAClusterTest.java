@@ -175,11 +175,31 @@ class ProbesOnAClusterTest {
         }
     }
 
+    /** The executor dies as it reads its part of the transfers. */
+    @Test
+    void aSearchThatShufflesNoTransferOutlivesALoss(@TempDir Path folder) {
+        var graph = new RandomGraph(4, 60, 260, true);
+        var search = new RandomGraph.Search(List.of(5, 6, 7), List.of(8, 9), 5, true, "both", Integer.MAX_VALUE);
+        var tripwire = new Tripwire(folder, Executor.class, Tripwire.Effect.CRASH).defineIn(spark);
+        graph.defineWithBallast(spark, "paid", 6);
+        spark.sql("CREATE TEMP VIEW tripped AS SELECT id, src, dst, tripwire(day) AS day FROM paid_with_ballast");
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            var found =
+                    spark.sql(graph.call("shortest_paths", "tripped", search)).collectAsList();
+            assertTrue(tripwire.wasReached(), "The fault struck");
+            graph.assertShortestPaths(search, found);
+            var report = watch.report();
+            assertTrue(report.shuffledRows() + report.otherRows()
+                    <= report.estimate().rows());
+        }
+    }
+
     @Test
     void aRoundCountsAFetchThatIsCutShortAndStoredRowsThatAreReadFromAfar() {
         var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         var total = new AtomicLong();
-        var rounds = new AnnouncedRows(RowLedger.unwatched(), DriverRuntime.of(spark.sparkContext()), total);
+        var ledger = RowLedger.unwatched();
+        var rounds = new AnnouncedRows(ledger, DriverRuntime.of(spark.sparkContext()), total);
         ClassTag<String> tag = ClassTag$.MODULE$.apply(String.class);
         var tenRows = (Function1<String, Object> & Serializable) chunk -> 10;
         var chunks = context.parallelize(Collections.nCopies(12, ""), 6)
@@ -198,6 +218,16 @@ class ProbesOnAClusterTest {
                 .filter(holder -> !holder.equals(SparkEnv.get().executorId()))
                 .count();
         assertEquals(10 * fromAfar, total.get());
+        long ofStoredRows = ledger.networkBytes();
+        assertEquals(fromAfar > 0, ofStoredRows > 0);
+
+        var sentToOne = stored.map(
+                holder -> new Tuple2<Object, String>(0, SparkEnv.get().executorId()));
+        long fromOthers = rounds.shuffled(sentToOne.rdd(), 1, tenRows, tag)
+                .toJavaRDD()
+                .filter(sender -> !sender.equals(SparkEnv.get().executorId()))
+                .count();
+        assertTrue(ledger.networkBytes() - ofStoredRows >= fromOthers, "a shuffle's bytes are counted");
     }
 
     private QueryReport run(String sql, Runnable fault) {

@@ -3,10 +3,12 @@ package hypercube.spark.graph
 /**
  * Numbers distinct pairs of an account and a tag, from 0 in the order that they come. A slot is two words: the account's,
  * and the tag beside the number. So finding a numbered account reads one line of the cache.
+ *
+ * @param expected so many pairs fit before it has to grow
  */
-private[graph] final class AccountIndex(isText: Boolean) extends Serializable {
+private[graph] final class AccountIndex(isText: Boolean, expected: Int = 0) extends Serializable {
   val accounts = new Accounts(isText)
-  private var slots = new Array[Long](2048)
+  private var slots = new Array[Long](8 * Integer.highestOneBit(expected.max(256)))
 
   def size: Int = accounts.size
 
@@ -48,10 +50,36 @@ private[graph] final class AccountIndex(isText: Boolean) extends Serializable {
         sum += slots(firstSlot(column.word(next), if (tags == null) 0 else tags(next)))
         next += 1
       }
-      warmed = sum
+      if (sum == 1) warmed = sum
     }
 
-  /** Keeps the compiler from dropping those reads. */
+  /**
+   * Finds the first `count` of the picked rows. It reads a batch's first slots before it looks at any, for the same reason.
+   *
+   * @param tags null if they are all 0
+   */
+  def findAll(column: Accounts, picks: Array[Int], count: Int, tags: Words, numbers: Array[Int]): Unit =
+    for (first <- 0 until count by AccountIndex.Batch) {
+      val end = math.min(count, first + AccountIndex.Batch)
+      warmPicked(column, picks, first, end, tags)
+      var at = first
+      while (at < end) {
+        numbers(at) = find(column, picks(at), if (tags == null) 0 else tags(picks(at)))
+        at += 1
+      }
+    }
+
+  private def warmPicked(column: Accounts, picks: Array[Int], first: Int, end: Int, tags: Words): Unit = {
+    var at = first
+    var sum = 0L
+    while (at < end) {
+      sum += slots(firstSlot(column.word(picks(at)), if (tags == null) 0 else tags(picks(at))) + 1)
+      at += 1
+    }
+    if (sum == -1) warmed = sum
+  }
+
+  /** Keeps the compiler from dropping those reads. It is hardly ever written, since threads may share the index. */
   private[graph] var warmed = 0L
 
   private def numberAt(slot: Int): Int = slots(slot + 1).toInt - 1
@@ -64,10 +92,10 @@ private[graph] final class AccountIndex(isText: Boolean) extends Serializable {
   /** The pair's own slot, or the empty one that it would take. */
   private def slotOf(column: Accounts, row: Int, tag: Long): Int = {
     val word = column.word(row)
-    def holdsIt(slot: Int) =
-      slots(slot) == word && slots(slot + 1) >>> 32 == tag && (!isText || accounts.isSame(numberAt(slot), column, row))
     var slot = firstSlot(word, tag)
-    while (slots(slot + 1) != 0 && !holdsIt(slot)) slot = slot + 2 & slots.length - 1
+    while (slots(slot + 1) != 0 &&
+      (slots(slot) != word || slots(slot + 1) >>> 32 != tag || isText && !accounts.isSame(numberAt(slot), column, row)))
+      slot = slot + 2 & slots.length - 1
     slot
   }
 
@@ -84,6 +112,6 @@ private[graph] final class AccountIndex(isText: Boolean) extends Serializable {
 }
 
 private object AccountIndex {
-  private val Batch = 64
+  private val Batch = 256
   private val CachedWords = 1 << 15
 }

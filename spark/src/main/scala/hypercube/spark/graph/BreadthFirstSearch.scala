@@ -3,86 +3,78 @@ package hypercube.spark.graph
 import java.util.BitSet
 
 import scala.reflect.ClassTag
+import scala.util.Using
 
+import hypercube.spark.runtime.ClusterModel
 import org.apache.spark.{Partition, TaskContext}
-import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
 
 /**
- * Searches from all starts at once, one hop in each round. The transfers stay in the partition of the account that they
- * leave, beside that account's visits, and only the hops that are taken travel.
+ * Searches from all starts at once, one hop in each round. It begins as a [[GatheredSearch]]. If it outgrows that, the
+ * transfers go to the partition of the account that they leave, beside that account's visits. From then on only the hops that
+ * are taken travel.
  *
  * With times, a longer way may arrive earlier and so open more hops. The account is then visited again, for just those hops.
  * So no start's search takes a hop twice.
  *
- * @param shape what a visit records
- * @param targets the search from a start ends once it has found them all. Without any, every account is one
+ * @param transfers stored as they were read
  */
-private[graph] final class BreadthFirstSearch(
-    rounds: Rounds,
-    transfers: RDD[Hops],
-    shape: Hops.Shape,
-    starts: Broadcast[Accounts],
-    targets: Broadcast[Option[AccountIndex]],
-    maxFanout: Option[Long]) {
-  private val partitions = transfers.getNumPartitions
+private[graph] final class BreadthFirstSearch(rounds: Rounds, transfers: RDD[Hops], search: Search) {
+  import BreadthFirstSearch._
 
   /** Runs the rounds, and gives one level for each length from 0. */
-  def run(maxLength: Int): Seq[RDD[Level]] = {
-    val missing = Array.tabulate(starts.value.size) { start =>
-      targets.value.fold(Int.MaxValue)(all => all.size - (if (all.find(starts.value, start) >= 0) 1 else 0))
+  def run(): Seq[RDD[Level]] = {
+    val first = Using.resource(new Gathering(rounds, transfers))(new GatheredSearch(rounds, _, search).run())
+    val cores = ClusterModel.of(transfers.context).cores.max(1)
+    def spreadOver(partitions: RDD[Int]) = {
+      val count = partitions.getNumPartitions
+      first.levels.map(parts => partitions.map(parts(_, count)))
     }
-    var levels = Vector(firstLevel)
-    var goesOn = missing.exists(_ > 0)
-    while (goesOn && levels.size <= maxLength) {
-      val ended = new BitSet
-      for (start <- missing.indices if missing(start) == 0) ended.set(start)
-      levels :+= rounds.keep(levelAfter(levels, ended))(_.visits.size)
-      val (visits, found) = progressOf(levels.last).unzip
-      for (counts <- found; (start, count) <- counts) missing(start) -= count
-      goesOn = visits.exists(_ > 0) && missing.exists(_ > 0)
+    if (first.progress.goesOn) {
+      val byAccount = rounds.byAccount(transfers, transfers.getNumPartitions.max(cores.min(search.starts.value.size)))
+      var (levels, progress) = (spreadOver(new PartitionsOf(byAccount)), first.progress)
+      while (progress.goesOn) {
+        val targets = search.targets
+        levels :+= rounds.keep(levelAfter(byAccount, levels, progress.endedStarts))(_.visits.size)
+        progress = progress.after(levels.last.map(SearchProgress.stepOf(_, targets.value)).collect().toSeq)
+      }
+      levels
+    } else {
+      val count = (1 + first.answers / AnswersPerTask).min(cores.toLong).toInt
+      spreadOver(transfers.context.parallelize(0 until count, count))
     }
-    levels
   }
 
-  private def firstLevel: RDD[Level] = {
-    val (accounts, own, count) = (starts, shape, partitions)
-    new BreadthFirstSearch.PartitionsOf(transfers).map(Level.ofStarts(accounts.value, own, _, count))
-  }
-
-  private def levelAfter(levels: Seq[RDD[Level]], endedStarts: BitSet): RDD[Level] = {
-    val count = partitions
-    val sent = transfers.zipPartitions(levels.last)((hops, level) => level.flatMap(_.follow(hops, endedStarts, count)))
-    val (arriving, earlier) = (rounds.shuffle(sent, count)(_.size), BreadthFirstSearch.together(levels))
-    maxFanout match {
-      case None =>
-        earlier.zipPartitions(arriving)((old, hops) => Iterator(Level.after(old.toSeq, hops, _ => new BitSet)))
+  private def levelAfter(byAccount: RDD[Hops], levels: Seq[RDD[Level]], endedStarts: BitSet): RDD[Level] = {
+    val count = byAccount.getNumPartitions
+    val sent = byAccount.zipPartitions(levels.last) { (hops, level) =>
+      Outbox.sorted(level.flatMap(new Frontier(_, endedStarts).follow(hops)), count)(_.to)
+    }
+    val (arriving, earlier) = (rounds.shuffle(sent, count)(_.size), together(levels))
+    search.maxFanout match {
+      case None => earlier.zipPartitions(arriving)((old, hops) => Iterator(inTask(old, hops)))
       case Some(limit) =>
-        transfers.zipPartitions(earlier, arriving) { (own, old, hops) =>
-          Iterator(Level.after(old.toSeq, hops, Fanouts.hubsAmong(_, own, limit)))
+        byAccount.zipPartitions(earlier, arriving) { (own, old, hops) =>
+          val level = inTask(old, hops)
+          Iterator(level.withHubs(Fanouts.hubsAmong(level.visits.to, own, limit)))
         }
     }
-  }
-
-  /** For each partition, its visits, and how many targets each start has found there. */
-  private def progressOf(level: RDD[Level]): Array[(Int, Map[Int, Int])] = {
-    val wanted = targets
-    level
-      .map { own =>
-        val found = wanted.value.toSeq.flatMap(all => own.firstVisits.filter(all.find(own.visits.to, _) >= 0))
-        own.visits.size -> found.groupMapReduce(own.visits.start(_).toInt)(_ => 1)(_ + _)
-      }
-      .collect()
   }
 }
 
 private[graph] object BreadthFirstSearch {
+  private val AnswersPerTask = 1 << 17
 
   /** The numbers of the partitions. It reads none of them, but whatever is made from it is computed where they are stored. */
   private final class PartitionsOf(stored: RDD[_]) extends RDD[Int](stored) {
     override protected def getPartitions: Array[Partition] = firstParent[Any].partitions
 
     override def compute(partition: Partition, task: TaskContext): Iterator[Int] = Iterator(partition.index)
+  }
+
+  private def inTask(earlier: Iterator[Level], arriving: Iterator[Hops]): Level = {
+    val levels = earlier.toSeq
+    Growth.watched(growth => Level.after(levels, arriving, growth.reached))
   }
 
   /** Each partition has its own part of all these, in their order. */

@@ -105,7 +105,7 @@ object GraphFunctions {
         output: Seq[Attribute]): LogicalPlan = {
       val (payer, payee) = (Alias(cast(src, keyType), "_payer")(), Alias(cast(dst, keyType), "_payee")())
       val (when, whole) = (time.map(Alias(_, "_time")()), transfer.map(Alias(_, "_transfer")()))
-      val transfers = Project(Seq(payer, payee) ++ when ++ whole, Filter(And(IsNotNull(src), IsNotNull(dst)), table))
+      val transfers = Project(Seq(payer, payee) ++ when ++ whole, table)
       GraphQuestion(
         question,
         way,

@@ -32,7 +32,8 @@ private[graph] object Question {
 }
 
 /**
- * A question about the graph that a table of transfers spans. Its accounts are all BIGINT, or all STRING, and never null.
+ * A question about the graph that a table of transfers spans. Its accounts are all BIGINT, or all STRING. A transfer
+ * that lacks one is left out.
  *
  * @param transfer the whole row, for the hops of a path
  * @param children the transfers; for a search also its starts, and perhaps its targets. Each of those has one column
@@ -55,15 +56,18 @@ private[graph] final case class GraphQuestion(
   override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
 
   override def mostRounds: Int = question match {
-    case Question.Reach(length) => 1 + length
-    case Question.ShortestPaths(length) => 2 * length
+    case Question.Reach(length) => 2 + length
+    case Question.ShortestPaths(length) => 1 + 2 * length
     case Question.Components => Components.MostMerges + maxFanout.size
   }
 
-  /** A search takes each hop at most once for each start, and a path is traced back one account at a time. */
+  /**
+   * A search passes at most twice the hops through the driver, and may then shuffle them. It takes each at most once for each
+   * start, and a path is traced back one account at a time.
+   */
   override def mostMovedRows(inputRows: Seq[Double]): Double = {
     val hops = direction.hopsPerTransfer * inputRows.head
-    def searching = hops + inputRows.tail.sum + product(startsAmong(inputRows), hops)
+    def searching = 3 * hops + inputRows.tail.sum + product(startsAmong(inputRows), hops)
     question match {
       case Question.Reach(_) => searching
       case Question.ShortestPaths(length) => searching + (length - 1) * mostRows(inputRows)
@@ -71,11 +75,14 @@ private[graph] final case class GraphQuestion(
     }
   }
 
-  /** A round reads the transfers, and again to find hubs. A level is read by the rounds after it, and for the answer. */
+  /**
+   * A round reads the transfers, and again to find hubs, and one round may be begun twice. They are also read for the hops to
+   * the targets, and for their shuffle. A level is read by the rounds after it, and for the answer.
+   */
   override def mostRereadRows(inputRows: Seq[Double]): Double = {
     val hops = direction.hopsPerTransfer * inputRows.head
     def searching(length: Int) =
-      length * (1 + maxFanout.size) * hops + (length + 1) * product(startsAmong(inputRows), hops)
+      ((length + 1) * (1 + maxFanout.size) + 2) * hops + (length + 1) * product(startsAmong(inputRows), hops)
     question match {
       case Question.Reach(length) => searching(length)
       case Question.ShortestPaths(length) => searching(length)

@@ -5,6 +5,7 @@ import hypercube.spark.layout.reduction.SurvivorScan
 import hypercube.spark.logical.Repeatability
 import hypercube.spark.query.{QueryOwner, QueryStatsRegistry}
 import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
+import hypercube.spark.runtime.columnar.{BatchReaderExec, BatchRows}
 import hypercube.spark.runtime.scope.QueryScopes
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
@@ -12,7 +13,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, UnsafeProjection, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.GenericArrayData
-import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.{LocalTableScanExec, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.types.{StringType, StructType}
 
 /**
@@ -33,7 +34,8 @@ private[graph] final case class GraphQuestionExec(
     output: Seq[Attribute],
     children: Seq[SparkPlan])
     extends SparkPlan
-    with EngineExec {
+    with EngineExec
+    with BatchReaderExec {
   override def producedAttributes: AttributeSet = outputSet
 
   override protected def stringArgs: Iterator[Any] = Iterator(question, direction, maxFanout, columns.flatten, ends)
@@ -58,11 +60,11 @@ private[graph] final case class GraphQuestionExec(
   }
 
   private def search(rounds: Rounds, maxLength: Int, tracesPaths: Boolean): RDD[InternalRow] = {
-    val lists = ends.indices.map(list => rounds.gather(listed(list), isText, "accounts to start from, or to end at"))
+    val lists = ends.indices.map(listed(rounds, _))
     val (starts, targets) = (sparkContext.broadcast(lists.head.accounts), sparkContext.broadcast(lists.lift(1)))
-    val transfers = laidOut(rounds, leastPartitions = ClusterModel.of(sparkContext).cores.min(lists.head.size))
+    val transfers = rounds.keep(read(direction))(_.size)
     val shape = packer(direction).shape.copy(hasFrom = tracesPaths)
-    val levels = new BreadthFirstSearch(rounds, transfers, shape, starts, targets, maxFanout).run(maxLength)
+    val levels = new BreadthFirstSearch(rounds, transfers, Search(shape, starts, targets, maxFanout, maxLength)).run()
     if (tracesPaths) {
       val fields = transferFields
       Trail.allIn(levels, targets, rounds).map(GraphQuestionExec.pathOf(_, fields))
@@ -79,12 +81,10 @@ private[graph] final case class GraphQuestionExec(
   private def components(rounds: Rounds): RDD[InternalRow] = {
     val text = isText
     val (transfers, hubs) = maxFanout match {
-      case None =>
-        val rows = children.head.execute()
-        val chunks = packed(rows, Direction.Forward, partitions = 1).values
-        (if (isScan) chunks.coalesce(tasksFor(rows)) else chunks, new AccountIndex(text))
+      case None => (read(Direction.Forward), new AccountIndex(text))
       case Some(limit) =>
-        val all = laidOut(rounds, leastPartitions = 1)
+        val hops = read(direction)
+        val all = rounds.byAccount(hops, tasksFor(hops))
         val found = all.zipPartitions(all)((once, again) => Iterator(Fanouts.allHubs(once, again, text, limit)))
         (all, rounds.gather(found, text, "hubs, so give a larger max_fanout"))
     }
@@ -96,24 +96,21 @@ private[graph] final case class GraphQuestionExec(
     }
   }
 
-  /** The hops, stored by the account that they leave. */
-  private def laidOut(rounds: Rounds, leastPartitions: Int): RDD[Hops] = {
-    val rows = children.head.execute()
-    val partitions = tasksFor(rows).max(leastPartitions)
-    rounds.keep(rounds.shuffle(packed(rows, direction, partitions), partitions)(_.size))(_.size)
-  }
-
   /** Each task keeps a table of the accounts that it meets, so a few large ones do less work than many small ones. */
-  private def tasksFor(rows: RDD[InternalRow]): Int = {
+  private def tasksFor(rows: RDD[_]): Int = {
     val splits = rows.getNumPartitions
     splits.min(ClusterModel.of(sparkContext).cores).max(splits / GraphQuestionExec.MostSplitsPerTask).max(1)
   }
 
-  private def packed(rows: RDD[InternalRow], way: Direction, partitions: Int): RDD[(Int, Hops)] = {
+  /** The hops, where the transfers are read. */
+  private def read(way: Direction): RDD[Hops] = {
     val own = packer(way)
-    val chunks = rows.mapPartitions(own.pack(_, partitions))
-    if (!mayVary) chunks
-    else SameRowsRdd.measured(chunks, DriverRuntime.of(sparkContext))(chunk => (chunk._2.size, chunk._2.digest))
+    val chunks =
+      BatchRows.batchesOf(children.head.execute(), children.head.output.map(_.dataType)).mapPartitions(own.pack)
+    val same =
+      if (!mayVary) chunks
+      else SameRowsRdd.measured(chunks, DriverRuntime.of(sparkContext))(chunk => (chunk.size, chunk.digest))
+    if (isScan) same.coalesce(tasksFor(same)) else same
   }
 
   private def packer(way: Direction): TransferPacker = {
@@ -122,12 +119,15 @@ private[graph] final case class GraphQuestionExec(
     TransferPacker(isText, way, ordinals.head.get, ordinals(1).get, time, ordinals(3).zip(transferFields))
   }
 
-  private def listed(list: Int): RDD[Accounts] = {
+  /** A list that is written in the query takes no job. */
+  private def listed(rounds: Rounds, list: Int): AccountIndex = {
     val (ordinal, text) = (ordinalIn(children(1 + list), ends(list)), isText)
-    children(1 + list).execute().mapPartitions { rows =>
-      Iterator.continually(new Accounts(text)).takeWhile(_ => rows.hasNext).tapEach { part =>
-        while (part.size < GraphQuestionExec.ListedAtOnce && rows.hasNext) part.add(rows.next(), ordinal)
-      }
+    val what = "accounts to start from, or to end at"
+    children(1 + list) match {
+      case written: LocalTableScanExec =>
+        Rounds.distinct(GraphQuestionExec.accountsIn(written.executeCollect().iterator, ordinal, text), text, what)
+      case query =>
+        rounds.gather(query.execute().mapPartitions(GraphQuestionExec.accountsIn(_, ordinal, text)), text, what)
     }
   }
 
@@ -157,6 +157,11 @@ private[graph] object GraphQuestionExec extends SparkStrategy {
           children.map(planLater)))
     case _ => Nil
   }
+
+  private def accountsIn(rows: Iterator[InternalRow], ordinal: Int, isText: Boolean): Iterator[Accounts] =
+    Iterator.continually(new Accounts(isText)).takeWhile(_ => rows.hasNext).tapEach { part =>
+      while (part.size < ListedAtOnce && rows.hasNext) part.add(rows.next(), ordinal)
+    }
 
   private def pathOf(trail: Trail, transferFields: Option[Int]): InternalRow = {
     val length = trail.accounts.size - 1

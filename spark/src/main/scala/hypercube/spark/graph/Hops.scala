@@ -33,6 +33,20 @@ private[graph] final class Hops(val shape: Hops.Shape) extends Serializable {
     if (shape.hasRow) row.add(other.row, hop)
   }
 
+  /** Copies a hop that a search has taken, with its start. */
+  def addTaken(other: Hops, hop: Int): Unit = {
+    start.add(other.start(hop))
+    add(other, hop)
+  }
+
+  /** Copies all but the starts of the first `count` picked hops. */
+  def addAll(other: Hops, picks: Array[Int], count: Int): Unit = {
+    if (shape.hasFrom) from.addAll(other.from, picks, count)
+    to.addAll(other.to, picks, count)
+    if (shape.hasTime) time.addAll(other.time, picks, count)
+    if (shape.hasRow) for (at <- 0 until count) row.add(other.row, picks(at))
+  }
+
   /** Of two hops to one account, the earlier comes first. The rest only makes the choice the same in each attempt. */
   def isBefore(hop: Int, other: Hops, otherHop: Int): Boolean = {
     var order = if (shape.hasTime) java.lang.Long.compare(time(hop), other.time(otherHop)) else 0
@@ -57,6 +71,8 @@ private[graph] final class Hops(val shape: Hops.Shape) extends Serializable {
 
 private[graph] object Hops {
   final case class Shape(isText: Boolean, hasFrom: Boolean, hasTime: Boolean, hasRow: Boolean)
+
+  val ChunkSize: Int = 1 << 14
 
   /** A start's arrival, and the time of a transfer that has none. As in `paths`, such a transfer is only a path by itself. */
   val NoTime: Long = Long.MinValue

@@ -8,7 +8,12 @@ import java.util.BitSet
  *
  * @param until for each visit, the latest hop onward that no visit before it could take
  */
-private[graph] final class Level(val length: Int, val visits: Hops, until: Words, isFirst: BitSet, val isHub: BitSet)
+private[graph] final class Level(
+    val length: Int,
+    val visits: Hops,
+    val until: Words,
+    private val isFirst: BitSet,
+    val isHub: BitSet)
     extends Serializable {
 
   /** The visits that are answers: the first to each target, and to each hub. */
@@ -18,47 +23,19 @@ private[graph] final class Level(val length: Int, val visits: Hops, until: Words
   def firstVisits: Iterator[Int] =
     Iterator.iterate(isFirst.nextSetBit(0))(at => isFirst.nextSetBit(at + 1)).takeWhile(_ >= 0)
 
-  /** Takes the hops that leave the visited accounts, in one pass over the partition's transfers. */
-  def follow(transfers: => Iterator[Hops], endedStarts: BitSet, partitions: Int): Iterator[(Int, Hops)] = {
-    // Each account's visits are chained, from the last.
-    val (accounts, last, before) = (new AccountIndex(visits.shape.isText), new Words, new Array[Int](visits.size))
-    for (visit <- 0 until visits.size if !isHub.get(visit) && !endedStarts.get(visits.start(visit).toInt)) {
-      val account = accounts.numberOf(visits.to, visit)
-      if (account == last.size) last.add(-1)
-      before(visit) = last(account).toInt
-      last(account) = visit.toLong
-    }
-    val outbox = new Outbox(visits.shape, partitions)
-    val chunks = if (accounts.size == 0) Iterator.empty else transfers
-    var chunk = new Hops(visits.shape)
-    var hop = 0
-    outbox.chunks { () =>
-      if (hop == chunk.size && chunks.hasNext) {
-        chunk = chunks.next()
-        hop = 0
-      }
-      while (hop < chunk.size && !outbox.hasFullChunk) {
-        accounts.warm(chunk.from, hop, null)
-        val account = accounts.find(chunk.from, hop)
-        var visit = if (account < 0) -1 else last(account).toInt
-        while (visit >= 0) {
-          take(visit, chunk, hop, outbox)
-          visit = before(visit)
-        }
-        hop += 1
-      }
-      hop < chunk.size || chunks.hasNext
-    }
-  }
+  def withHubs(hubs: BitSet): Level = new Level(length, visits, until, isFirst, hubs)
 
-  private def take(visit: Int, chunk: Hops, hop: Int, outbox: Outbox): Unit = {
-    val isTimed = visits.shape.hasTime
-    if (!isTimed || length == 0 || chunk.time(hop) > visits.time(visit) && chunk.time(hop) <= until(visit)) {
-      val sent = outbox.chunkFor(chunk.to.word(hop))
-      sent.start.add(visits.start(visit))
-      sent.add(chunk, hop)
-      if (isTimed && chunk.time(hop) == Hops.NoTime) sent.time(sent.size - 1) = Long.MaxValue
+  /** The visits to the accounts of one partition. */
+  def partOf(partition: Int, partitions: Int): Level = if (partitions == 1) this
+  else {
+    val part = new Level(length, new Hops(visits.shape), new Words, new BitSet, new BitSet)
+    for (visit <- 0 until visits.size) if (Accounts.partitionOf(visits.to.word(visit), partitions) == partition) {
+      part.isFirst.set(part.visits.size, isFirst.get(visit))
+      part.isHub.set(part.visits.size, isHub.get(visit))
+      part.visits.addTaken(visits, visit)
+      if (visits.shape.hasTime) part.until.add(until(visit))
     }
+    part
   }
 }
 
@@ -75,47 +52,45 @@ private[graph] object Level {
     new Level(0, visits, new Words, new BitSet, new BitSet)
   }
 
-  /** @param hubsAmong finds which of some visits are to hubs */
-  def after(earlier: Seq[Level], arriving: Iterator[Hops], hubsAmong: Accounts => BitSet): Level = Growth.watched {
-    growth =>
-      val shape = earlier.head.visits.shape
-      val (pairs, best, candidates) = (new AccountIndex(shape.isText), new Words, new Hops(shape))
-      val mayDiffer = shape.hasTime || shape.hasFrom
-      for (chunk <- arriving) {
-        var hop = 0
-        while (hop < chunk.size) {
-          pairs.warm(chunk.to, hop, chunk.start)
-          val pair = pairs.numberOf(chunk.to, hop, chunk.start(hop))
-          if (pair == best.size || mayDiffer && chunk.isBefore(hop, candidates, best(pair).toInt)) {
-            if (pair == best.size) best.add(0)
-            best(pair) = candidates.size.toLong
-            candidates.start.add(chunk.start(hop))
-            candidates.add(chunk, hop)
-          }
-          hop += 1
+  /** @param grown is told the bytes that the arriving hops have taken so far */
+  def after(earlier: Seq[Level], arriving: Iterator[Hops], grown: Long => Unit): Level = {
+    val shape = earlier.head.visits.shape
+    val (pairs, best, candidates) = (new AccountIndex(shape.isText), new Words, new Hops(shape))
+    val mayDiffer = shape.hasTime || shape.hasFrom
+    for (chunk <- arriving) {
+      var hop = 0
+      while (hop < chunk.size) {
+        pairs.warm(chunk.to, hop, chunk.start)
+        val pair = pairs.numberOf(chunk.to, hop, chunk.start(hop))
+        if (pair == best.size || mayDiffer && chunk.isBefore(hop, candidates, best(pair).toInt)) {
+          if (pair == best.size) best.add(0)
+          best(pair) = candidates.size.toLong
+          candidates.addTaken(chunk, hop)
         }
-        growth.reached(pairs.heapBytes + best.heapBytes + candidates.heapBytes)
+        hop += 1
       }
+      grown(pairs.heapBytes + best.heapBytes + candidates.heapBytes)
+    }
 
-      val (wasVisited, earliest) = (new BitSet, Array.fill(pairs.size)(Long.MaxValue))
-      for (level <- earlier if pairs.size > 0; old = level.visits; visit <- 0 until old.size) {
-        val pair = pairs.find(old.to, visit, old.start(visit))
-        if (pair >= 0) {
-          wasVisited.set(pair)
-          if (shape.hasTime) earliest(pair) = earliest(pair).min(old.time(visit))
-        }
+    val (wasVisited, earliest) = (new BitSet, Array.fill(pairs.size)(Long.MaxValue))
+    for (level <- earlier if pairs.size > 0; old = level.visits; visit <- 0 until old.size) {
+      pairs.warm(old.to, visit, old.start)
+      val pair = pairs.find(old.to, visit, old.start(visit))
+      if (pair >= 0) {
+        wasVisited.set(pair)
+        if (shape.hasTime) earliest(pair) = earliest(pair).min(old.time(visit))
       }
+    }
 
-      val (visits, until, isFirst) = (new Hops(shape), new Words, new BitSet)
-      for (pair <- 0 until pairs.size) {
-        val hop = best(pair).toInt
-        if (!wasVisited.get(pair) || shape.hasTime && candidates.time(hop) < earliest(pair)) {
-          isFirst.set(visits.size, !wasVisited.get(pair))
-          visits.start.add(candidates.start(hop))
-          visits.add(candidates, hop)
-          if (shape.hasTime) until.add(earliest(pair))
-        }
+    val (visits, until, isFirst) = (new Hops(shape), new Words, new BitSet)
+    for (pair <- 0 until pairs.size) {
+      val hop = best(pair).toInt
+      if (!wasVisited.get(pair) || shape.hasTime && candidates.time(hop) < earliest(pair)) {
+        isFirst.set(visits.size, !wasVisited.get(pair))
+        visits.addTaken(candidates, hop)
+        if (shape.hasTime) until.add(earliest(pair))
       }
-      new Level(earlier.size, visits.trimmed, until, isFirst, hubsAmong(visits.to))
+    }
+    new Level(earlier.size, visits.trimmed, until, isFirst, new BitSet)
   }
 }

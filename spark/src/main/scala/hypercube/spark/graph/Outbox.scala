@@ -2,47 +2,38 @@ package hypercube.spark.graph
 
 import scala.collection.mutable
 
-import org.apache.spark.TaskContext
-import org.apache.spark.sql.hypercube.SparkSchedulerState
-
 /** Gathers one task's hops into chunks for the partitions that they go to. It holds only so many at a time. */
-private[graph] final class Outbox(shape: Hops.Shape, partitions: Int) {
-  private val chunkHops = (Outbox.HeldHops / partitions).max(256).min(1 << 14)
+private[graph] final class Outbox private (partitions: Int, accountsOf: Hops => Accounts) {
+  private val chunkHops = (Outbox.HeldHops / partitions).max(256).min(Hops.ChunkSize)
   private val open = new Array[Hops](partitions)
-  private val full = mutable.Queue.empty[(Int, Hops)]
 
-  def hasFullChunk: Boolean = full.nonEmpty
-
-  /** The chunk to which the next hop for this account must be added. */
-  def chunkFor(account: Long): Hops = {
-    val partition = Accounts.partitionOf(account, partitions)
-    if (open(partition) != null && open(partition).size == chunkHops) close(partition)
-    if (open(partition) == null) open(partition) = new Hops(shape)
-    open(partition)
-  }
-
-  /** @param fill adds hops, at most until a chunk is full or soon after. It returns false once it has no more */
-  def chunks(fill: () => Boolean): Iterator[(Int, Hops)] = new Iterator[(Int, Hops)] {
-    private var hasMore = true
-
-    override def hasNext: Boolean = {
-      while (hasMore && full.isEmpty) {
-        SparkSchedulerState.stopIfKilled(TaskContext.get())
-        hasMore = fill()
-        if (!hasMore) open.indices.filter(open(_) != null).foreach(close)
-      }
-      full.nonEmpty
+  /** Returns the chunks that have become full. */
+  private def add(chunk: Hops): Seq[(Int, Hops)] = {
+    val (full, accounts) = (mutable.ArrayBuffer.empty[(Int, Hops)], accountsOf(chunk))
+    for (hop <- 0 until chunk.size) {
+      val partition = Accounts.partitionOf(accounts.word(hop), partitions)
+      if (open(partition) == null) open(partition) = new Hops(chunk.shape)
+      if (chunk.start.size > 0) open(partition).addTaken(chunk, hop) else open(partition).add(chunk, hop)
+      if (open(partition).size == chunkHops) full += close(partition)
     }
-
-    override def next(): (Int, Hops) = if (hasNext) full.dequeue() else Iterator.empty.next()
+    full.toSeq
   }
 
-  private def close(partition: Int): Unit = {
-    full += partition -> open(partition).trimmed
+  private def rest: Iterator[(Int, Hops)] = open.indices.iterator.filter(open(_) != null).map(close)
+
+  private def close(partition: Int): (Int, Hops) = {
+    val chunk = open(partition).trimmed
     open(partition) = null
+    partition -> chunk
   }
 }
 
-private object Outbox {
+private[graph] object Outbox {
   private val HeldHops = 1 << 18
+
+  /** @param accountsOf the end by which a hop is sent */
+  def sorted(hops: Iterator[Hops], partitions: Int)(accountsOf: Hops => Accounts): Iterator[(Int, Hops)] = {
+    val outbox = new Outbox(partitions, accountsOf)
+    hops.flatMap(outbox.add) ++ outbox.rest
+  }
 }

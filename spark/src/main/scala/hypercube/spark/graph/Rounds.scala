@@ -16,9 +16,23 @@ import org.apache.spark.rdd.RDD
 private[graph] final class Rounds(stats: QueryStats, scope: QueryScope, runtime: DriverRuntime) {
   private val announced = new AnnouncedRows(stats.ledger, runtime, stats.graphRows)
 
+  def begin(): Unit = stats.beganRound()
+
+  /** Counts rows that tasks have sent to the driver, or that it is about to copy to the executors. */
+  def passedTheDriver(rows: Long, networkBytes: Long): Unit = {
+    stats.ledger.holdToLimit(rows)
+    stats.ledger.moved(rows)
+    stats.graphRows.addAndGet(rows)
+    stats.ledger.sent(0, networkBytes)
+  }
+
+  /** Stores hops by the account that they leave. */
+  def byAccount(hops: RDD[Hops], partitions: Int): RDD[Hops] =
+    keep(shuffle(hops.mapPartitions(Outbox.sorted(_, partitions)(_.from)), partitions)(_.size))(_.size)
+
   /** @param sent each under the number of its partition */
   def shuffle[T: ClassTag](sent: RDD[(Int, T)], partitions: Int)(rowsIn: T => Int): RDD[T] = {
-    stats.beganRound()
+    begin()
     val limited = ChargedRdd.of(stats.ledger, sent, copies = 1)(pair => rowsIn(pair._2))
     announced.shuffled(limited, partitions)(rowsIn)
   }
@@ -41,7 +55,7 @@ private[graph] final class Rounds(stats: QueryStats, scope: QueryScope, runtime:
 private[graph] object Rounds {
   val MostListed: Int = 1000000
 
-  private def distinct(parts: Iterator[Accounts], isText: Boolean, what: String): AccountIndex =
+  def distinct(parts: Iterator[Accounts], isText: Boolean, what: String): AccountIndex =
     parts.foldLeft(new AccountIndex(isText)) { (index, part) =>
       if (index.addAll(part).size <= MostListed) index
       else throw new CodedException(ErrorCode.BAD_SQL, f"A search of the graph can have at most $MostListed%,d $what.")

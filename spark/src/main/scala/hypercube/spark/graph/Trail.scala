@@ -33,8 +33,8 @@ private[graph] object Trail {
     val partitions = levels.head.getNumPartitions
     val last = levels.last.flatMap(extended(_, Iterator.empty, targets.value))
     levels.drop(1).dropRight(1).foldRight(last) { (level, later) =>
-      val sent = later.map(own => Accounts.partitionOf(own.accounts.word(own.earliest), partitions) -> own)
-      level.zipPartitions(rounds.shuffle(sent, partitions)(_ => 1)) { (own, trails) =>
+      def sent = later.map(own => Accounts.partitionOf(own.accounts.word(own.earliest), partitions) -> own)
+      level.zipPartitions(if (partitions == 1) later else rounds.shuffle(sent, partitions)(_ => 1)) { (own, trails) =>
         own.flatMap(extended(_, trails, targets.value))
       }
     }
@@ -44,7 +44,7 @@ private[graph] object Trail {
   private def extended(level: Level, trails: Iterator[Trail], targets: Option[AccountIndex]): Iterator[Trail] = {
     val visits = level.visits
     lazy val index = {
-      val pairs = new AccountIndex(visits.shape.isText)
+      val pairs = new AccountIndex(visits.shape.isText, visits.size)
       for (visit <- 0 until visits.size) pairs.numberOf(visits.to, visit, visits.start(visit))
       pairs
     }

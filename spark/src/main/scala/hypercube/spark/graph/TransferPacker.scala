@@ -1,15 +1,20 @@
 package hypercube.spark.graph
 
 import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.tile.WordColumn
+import hypercube.core.vector.RowBatch
+import hypercube.spark.runtime.columnar.BatchRowView
+import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 import org.apache.spark.sql.types._
 import org.apache.spark.util.collection.unsafe.sort.PrefixComparators.DoublePrefixComparator
 
 /**
- * Turns the rows of a table of transfers into hops, each for the partition of the account that it leaves.
+ * Turns the rows of a table of transfers into chunks of hops.
  *
- * @param src like the others an ordinal in those rows, where it is never null
+ * @param src like the others an ordinal in those rows
  * @param transfer the struct of the whole transfer, with its number of fields
  */
 private[graph] final case class TransferPacker(
@@ -21,28 +26,43 @@ private[graph] final case class TransferPacker(
     transfer: Option[(Int, Int)]) {
   val shape: Hops.Shape = Hops.Shape(isText, hasFrom = true, time.nonEmpty, transfer.nonEmpty)
 
-  def pack(rows: Iterator[InternalRow], partitions: Int): Iterator[(Int, Hops)] = {
-    val outbox = new Outbox(shape, partitions)
-    val (isForward, isBackward) = (direction != Direction.Backward, direction != Direction.Forward)
-    outbox.chunks { () =>
-      while (!outbox.hasFullChunk && rows.hasNext) {
-        val row = rows.next()
-        if (isForward) add(row, src, dst, outbox)
-        if (isBackward) add(row, dst, src, outbox)
-      }
-      rows.hasNext
+  /** Leaves out a transfer whose payer or payee is null. */
+  def pack(batches: Iterator[RowBatch]): Iterator[Hops] = {
+    val picks = new Array[Int](RowBatch.MOST_ROWS)
+    Iterator.continually(new Hops(shape)).takeWhile(_ => batches.hasNext).map { chunk =>
+      SparkSchedulerState.stopIfKilled(TaskContext.get())
+      Seq(chunk.from, chunk.to).foreach(_.reserve(Hops.ChunkSize))
+      while (chunk.size + direction.hopsPerTransfer * RowBatch.MOST_ROWS <= Hops.ChunkSize && batches.hasNext)
+        add(batches.next(), picks, chunk)
+      chunk.trimmed
     }
   }
 
-  private def add(row: InternalRow, from: Int, to: Int, outbox: Outbox): Unit = {
-    val hops = outbox.chunkFor(Accounts.wordIn(row, from, isText))
-    hops.from.add(row, from)
-    hops.to.add(row, to)
-    if (shape.hasTime) hops.time.add(timeOf(row, time.get._1, time.get._2))
-    if (shape.hasRow) {
-      val whole = row.getStruct(transfer.get._1, transfer.get._2).asInstanceOf[UnsafeRow]
-      hops.row.add(whole.getBaseObject, whole.getBaseOffset, whole.getSizeInBytes)
+  private def add(batch: RowBatch, picks: Array[Int], chunk: Hops): Unit = {
+    val (payers, payees, rows) = (batch.values(src), batch.values(dst), new BatchRowView(batch))
+    val count = pickWithBoth(payers, payees, batch.size, picks)
+    def addWay(from: WordColumn, to: WordColumn): Unit = {
+      chunk.from.addAll(from, picks, count)
+      chunk.to.addAll(to, picks, count)
+      for ((ordinal, dataType) <- time; at <- 0 until count)
+        chunk.time.add(timeOf(rows.at(picks(at)), ordinal, dataType))
+      for ((ordinal, fields) <- transfer; at <- 0 until count) {
+        val whole = rows.at(picks(at)).getStruct(ordinal, fields).asInstanceOf[UnsafeRow]
+        chunk.row.add(whole.getBaseObject, whole.getBaseOffset, whole.getSizeInBytes)
+      }
     }
+    if (direction != Direction.Backward) addWay(payers, payees)
+    if (direction != Direction.Forward) addWay(payees, payers)
+  }
+
+  private def pickWithBoth(payers: WordColumn, payees: WordColumn, size: Int, picks: Array[Int]): Int = {
+    var row, count = 0
+    while (row < size) {
+      picks(count) = row
+      if (!payers.isNull(row) && !payees.isNull(row)) count += 1
+      row += 1
+    }
+    count
   }
 
   /** A search against the money's way also goes back in time. */

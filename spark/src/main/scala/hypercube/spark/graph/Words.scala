@@ -21,5 +21,20 @@ private[graph] final class Words extends Serializable {
     count += 1
   }
 
-  def trim(): Unit = if (count < values.length) values = Arrays.copyOf(values, count)
+  /** Copies the first `picked` of those rows. */
+  def addAll(other: Words, picks: Array[Int], picked: Int): Unit = addAll(other.values, picks, picked)
+
+  def addAll(other: Array[Long], picks: Array[Int], picked: Int): Unit = {
+    if (count + picked > values.length) reserve(if (count == 0) picked else Growth.toHold(count.toLong + picked))
+    var at = 0
+    while (at < picked) {
+      values(count + at) = other(picks(at))
+      at += 1
+    }
+    count += picked
+  }
+
+  def reserve(rows: Int): Unit = if (rows > values.length) values = Arrays.copyOf(values, rows)
+
+  def trim(): Unit = if (count < values.length - values.length / 8) values = Arrays.copyOf(values, count)
 }

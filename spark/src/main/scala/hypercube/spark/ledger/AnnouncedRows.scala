@@ -56,21 +56,23 @@ private[spark] final class AnnouncedRows(ledger: RowLedger, runtime: DriverRunti
   private abstract class Fetches extends RequestHandler {
     protected def note(announcement: DriverRequest.AnnounceRows): Unit
 
-    /** False if the query cannot afford it. */
-    protected def grant(fetch: DriverRequest.ChargeFetch): Boolean
+    /** The rows that the fetch will move, or None if the query cannot afford them. */
+    protected def grant(fetch: DriverRequest.ChargeFetch): Option[Long]
 
-    protected def count(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Boolean = {
-      val isGranted = rows == 0 || ledger.grant(work, partitions, rows, reason)
-      if (isGranted) total.addAndGet(rows)
-      isGranted
-    }
+    protected def count(work: Work, partitions: Seq[Int], rows: Long, reason: FetchReason): Option[Long] =
+      Option.when(rows == 0 || ledger.grant(work, partitions, rows, reason)) {
+        total.addAndGet(rows)
+        rows
+      }
 
     override def answer(request: DriverRequest): Any = request match {
       case announcement: DriverRequest.AnnounceRows => note(announcement)
-      case fetch: DriverRequest.ChargeFetch if grant(fetch) => ()
-      case _: DriverRequest.ChargeFetch =>
-        val reason = "Fetching rows once more would pass 1.5 times the query's estimate. Run it again."
-        FailureReply(MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason)))
+      case DriverRequest.FetchedBytes(bytes) => ledger.sent(0, bytes)
+      case fetch: DriverRequest.ChargeFetch =>
+        grant(fetch).map(_ > 0).getOrElse {
+          val reason = "Fetching rows once more would pass 1.5 times the query's estimate. Run it again."
+          FailureReply(MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason)))
+        }
       case other => throw new IllegalArgumentException(s"$other is not about announced rows")
     }
   }
@@ -83,7 +85,7 @@ private[spark] final class AnnouncedRows(ledger: RowLedger, runtime: DriverRunti
       if (writers.add(own.partition)) for (reader <- rows.indices) rows(reader) += own.rows(reader)
     }
 
-    override protected def grant(fetch: DriverRequest.ChargeFetch): Boolean =
+    override protected def grant(fetch: DriverRequest.ChargeFetch): Option[Long] =
       count(Work.StoredRows(fetch.rdd), Seq(fetch.partition), synchronized(rows(fetch.partition)), FetchReason.Planned)
   }
 
@@ -93,9 +95,10 @@ private[spark] final class AnnouncedRows(ledger: RowLedger, runtime: DriverRunti
 
     override protected def note(own: DriverRequest.AnnounceRows): Unit = synchronized(latest(own.partition) = own)
 
-    override protected def grant(fetch: DriverRequest.ChargeFetch): Boolean = synchronized(latest.get(fetch.partition))
-      .filter(held => held.executor != fetch.executor && runtime.scheduler.hasExecutor(held.executor))
-      .forall(held => count(Work.StoredRows(fetch.rdd), Nil, held.rows.head, FetchReason.Placement))
+    override protected def grant(fetch: DriverRequest.ChargeFetch): Option[Long] =
+      synchronized(latest.get(fetch.partition))
+        .filter(held => held.executor != fetch.executor && runtime.scheduler.hasExecutor(held.executor))
+        .fold(Option(0L))(held => count(Work.StoredRows(fetch.rdd), Nil, held.rows.head, FetchReason.Placement))
   }
 }
 
@@ -113,9 +116,24 @@ private object AnnouncedRows {
 
     override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
       val env = SparkEnv.get
-      if (env.blockManager.getStatus(RDDBlockId(firstParent[T].id, partition.index)).isEmpty)
-        ExecutorRuntime.here.ask[Any](account, DriverRequest.ChargeFetch(env.executorId, id, partition.index))
-      firstParent[T].iterator(partition, task)
+      def ask(request: DriverRequest) = ExecutorRuntime.here.ask[Any](account, request)
+      val isFetched = env.blockManager.getStatus(RDDBlockId(firstParent[T].id, partition.index)).isEmpty &&
+        ask(DriverRequest.ChargeFetch(env.executorId, id, partition.index)) == true
+      if (!isFetched) firstParent[T].iterator(partition, task)
+      else {
+        // Spark adds a stored partition's bytes to its metrics at once, and a shuffle's when all have been read.
+        def bytes = if (isStored) task.taskMetrics.inputMetrics.bytesRead else remoteBytes
+        def remoteBytes = task.taskMetrics.shuffleReadMetrics.remoteBytesRead
+        val before = bytes
+        def report() = {
+          if (bytes > before) ask(DriverRequest.FetchedBytes(bytes - before))
+          Iterator.empty
+        }
+        val rows = firstParent[T].iterator(partition, task)
+        if (isStored) report() ++ rows else rows ++ report()
+      }
     }
+
+    private def isStored: Boolean = firstParent[T].getStorageLevel != StorageLevel.NONE
   }
 }

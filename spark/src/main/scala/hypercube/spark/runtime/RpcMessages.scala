@@ -112,8 +112,11 @@ object DriverRequest {
   /** @param rows that a task has written, for each partition of a shuffle, or else for the one that it stores */
   final case class AnnounceRows(executor: String, partition: Int, rows: Array[Long]) extends DriverRequest
 
-  /** Asks leave to fetch a partition's announced rows. Answered with a failure if the query cannot afford them. */
+  /** Asks leave to fetch a partition's announced rows. Answered with whether any will move, or with a failure if the query cannot afford them. */
   final case class ChargeFetch(executor: String, rdd: Int, partition: Int) extends DriverRequest
+
+  /** Such a fetch has brought so many bytes from other executors. */
+  final case class FetchedBytes(bytes: Long) extends DriverRequest
 
   /** Answered with another block that has the partition's rows, or with None if the task is to give its slot back until one has. */
   final case class FindStoredRows(task: Long, partition: Int, missed: RDDBlockId) extends DriverRequest

@@ -50,7 +50,7 @@ class GraphQuestionsTest {
         var random = new Random(~seed * 7919L);
         boolean isTimed = seed % 2 == 0;
         var graph = new RandomGraph(seed, 60, isTimed ? 260 : 90, random.nextBoolean());
-        graph.defineIn(spark, "paid", seed % 12 == 1 ? 20 : 1 + random.nextInt(4));
+        graph.defineWithBallast(spark, "paid", seed % 12 == 1 ? 20 : 1 + random.nextInt(4));
         int limit = seed % 4 < 2 ? NO_LIMIT : 3 + random.nextInt(6);
         var search = new Search(
                 random.ints(5, 0, 62).boxed().toList(),
@@ -61,6 +61,10 @@ class GraphQuestionsTest {
                 limit);
         graph.assertReach(search, rows(graph.call("reach", "paid", search)));
         graph.assertShortestPaths(search, rows(graph.call("shortest_paths", "paid", search)));
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            graph.assertShortestPaths(search, rows(graph.call("shortest_paths", "paid_with_ballast", search)));
+            assertTrue(watch.report().shuffledRows() < RandomGraph.BALLAST, "the transfers stay where they are");
+        }
         graph.assertComponents(
                 limit,
                 rows("FROM components(TABLE(paid), 'src', 'dst', %s)".formatted(limit == NO_LIMIT ? "NULL" : limit)));
@@ -132,6 +136,19 @@ class GraphQuestionsTest {
         }
         assertTrue(firstColumn("EXPLAIN " + sql)
                 .contains("up to %d rounds".formatted(told.get(0).graphRounds())));
+    }
+
+    /** Account n pays the 512 from 512n, so the answers are spread over several tasks, and each path is traced through them. */
+    @Test
+    void givesManyAnswersWithoutShufflingTheTransfers() {
+        String tree = "TABLE(SELECT id DIV 512 AS a, id AS b FROM range(512, 1000000, 1, 1)), 'a', 'b', from => 1";
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            assertEquals("262656", firstColumn("SELECT count(*) FROM reach(%s, max_length => 2)".formatted(tree)));
+            assertTrue(watch.report().shuffledRows() < 600_000);
+        }
+        assertEquals("262656", firstColumn("""
+                SELECT count(DISTINCT accounts[length]) FROM shortest_paths(%s, max_length => 2)
+                WHERE accounts = transform(sequence(length, 0), up -> shiftright(accounts[length], 9 * up))""".formatted(tree)));
     }
 
     @Test

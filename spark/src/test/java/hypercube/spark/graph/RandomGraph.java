@@ -22,6 +22,8 @@ import org.apache.spark.sql.types.StructType;
 
 /** Transfers with loops, parallel edges, NULLs and hubs, and the answers that a walk of every simple path gives. */
 public final class RandomGraph {
+    public static final int BALLAST = 20_000;
+
     private record Transfer(int id, Integer src, Integer dst, Integer day) {}
 
     /** @param limit the most hops that may leave an account which is followed */
@@ -57,6 +59,15 @@ public final class RandomGraph {
         var schema = StructType.fromDDL("id INT, src %1$s, dst %1$s, day INT".formatted(isText ? "STRING" : "INT"));
         var table = spark.createDataFrame(rows, schema);
         table.repartition(partitions, table.col("id")).createOrReplaceTempView(view);
+    }
+
+    /** Also defines VIEW_with_ballast. No search meets its further transfers, but they make a shuffle of all too dear. */
+    public void defineWithBallast(SparkSession spark, String view, int partitions) {
+        defineIn(spark, view, partitions);
+        String account = isText ? "'ballast'" : "-1";
+        var table = spark.sql("FROM %1$s UNION ALL SELECT int(-1 - id), %2$s, %2$s, 0 FROM range(0, %3$d, 1, 1)"
+                .formatted(view, account, BALLAST));
+        table.repartition(partitions, table.col("id")).createOrReplaceTempView(view + "_with_ballast");
     }
 
     public String call(String function, String view, Search search) {

@@ -42,3 +42,6 @@ trait BatchSourceExec extends SparkPlan {
   /** Whether a partition has whole shards one after another, each in its own order, or else one heavy key. */
   def hasShardsOrder: Boolean = false
 }
+
+/** An operator that reads its first child by [[BatchRows.batchesOf]], so that a pipeline may end at it. */
+trait BatchReaderExec extends SparkPlan

@@ -6,7 +6,7 @@ import hypercube.spark.exec.vector.joining.PlacedJoinExec
 import hypercube.spark.layout.ShardPartitioning
 import hypercube.spark.logical.FallbackPolicy
 import hypercube.spark.runtime.{ClusterModel, HypercubeSettings}
-import hypercube.spark.runtime.columnar.BatchSourceExec
+import hypercube.spark.runtime.columnar.{BatchReaderExec, BatchSourceExec}
 import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -44,6 +44,10 @@ final class PlanVectorPipelines(appliesTo: SparkPlan => Boolean, report: Option[
       if (appliesTo(plan)) report(Some(s"${plan.nodeName}: $AsksForItsFile"))
       Marked(inStepWithScans(plan), Some(AsksForItsFile))
     case _: ColumnarToRowExec if areBatchesWanted => Marked(plan, None)
+    case _: BatchReaderExec if appliesTo(plan.children.head) =>
+      val others = plan.children.tail.map(mark(_, areBatchesWanted = false).under(Some(plan)))
+      val rows = mark(plan.children.head, areBatchesWanted = true).under(None)
+      Marked(plan.withNewChildren(rows +: others), Some("it gives rows"))
     case top: TakeOrderedAndProjectExec if !SortOrder.orderingSatisfies(top.child.outputOrdering, top.sortOrder) =>
       val thinned = mark(PartitionTopExec(top.sortOrder, top.limit, top.child), areBatchesWanted = false)
       val child = if (thinned.givesBatches) thinned.under(Some(top)) else thinned.plan.children.head
