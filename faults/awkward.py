@@ -13,7 +13,7 @@ from lab.system import run
 
 KINDS = (*layered.KINDS, "kill_executor_twice", "isolate_busy_gateway", "cut_off_clients")
 NAMENODE_PORT = 8020
-# In the order that docs/operating/store.md gives.
+# In the order that docs/reference/store-format.md gives.
 BACKED_UP = ("versions", "expired", "data")
 
 

@@ -1,6 +1,6 @@
 """A coordinator's disk is old, empty or lagging, and all machines lose power. Importing this adds these to the catalogue.
 
-Each fault takes one disk at most, and from a whole cluster, so docs/operating/cluster.md lets none of them lose a load.
+Each fault takes one disk at most, and from a whole cluster, so docs/reference/guarantees.md lets none lose a load.
 """
 
 import contextlib

@@ -29,7 +29,7 @@ CLIENTS = 3
 CALM_SECONDS = 4
 # The machine stays away until every query that began this soon after its loss has ended.
 WATCHED_SECONDS = 7
-# By then, docs/operating/cluster.md has every role of a lost machine given up or replaced.
+# By then, docs/reference/failures.md has every role of a lost machine given up or replaced.
 LONGEST_STALL_SECONDS = 15
 
 

@@ -1,6 +1,6 @@
 # The journal
 
-Why things are as they are. Each entry is true of the commit that it names, and is not kept up to date: the [manual](../README.md#read-on) describes today's product.
+Why things are as they are. Each entry is true of the commit that it names, and is not kept up to date: the [manual](../docs/README.md) describes today's product.
 
 | Folder | Holds |
 |---|---|

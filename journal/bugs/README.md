@@ -444,6 +444,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sort after the last join was in no estimate](sort-outside-estimate.md)
 - [Sound Parquet files from DuckDB and pyarrow were refused](sound-parquet-refused.md)
 - [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](sparks-unsafe-optimisations.md)
+- [Spark's own wrong answers: a case, the cause and the fix of each](sparks-wrong-answers.md)
 - [An RDD's `randomSplit` overlapped under a `LIMIT` that was sorted or grouped](split-limit-below-a-sort.md)
 - [A remote query loses a checkpoint that its program has dropped](sql-loses-dropped-checkpoint.md)
 - [A stage computed every group for a reader that wanted one](stage-ignores-its-readers-filter.md)

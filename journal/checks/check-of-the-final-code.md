@@ -59,7 +59,7 @@ The reserve pays for fetching each row twice, and the block kept to that. Some o
 | Seconds | The one stock client's query waited while |
 |--:|---|
 | 38 | Its gateway was paused. The successor had the night after about 20 s. But the harness ends the pause only when its monitor has seen that, and the monitor's own call was held at the paused gateway for 32 s |
-| 38 | The woken gateway reached no master. It stops its queries after [36 s](../../docs/operating/cluster.md#when-a-gateway-is-cut-off) of that |
+| 38 | The woken gateway reached no master. It stops its queries after [36 s](../../docs/reference/failures.md#when-a-gateway-is-cut-off) of that |
 
 The successor completed a night in that time. So the gap is that of one client that [sends no pings](../../docs/reference/sql.md), and it grows with the monitor's delay. We infer the same for the 118 s, whose record is gone.
 Neither the engine nor the check was changed, so a slow computer may break it again.

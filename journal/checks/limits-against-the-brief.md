@@ -44,7 +44,7 @@ Since then, the static partition has been [mended](../bugs/failed-overwrite-lose
 |---|---|
 | A CSV file of lower-case text without a header loses its first row | [Its entry](../bugs/csv-first-rows-lost.md). Refusing all such files was weighed, and not tried |
 | A resumed night keeps the results of a registered UDF, or of another catalog's view, that has changed | [Its entry](../bugs/night-keeps-results-of-other-definitions.md) |
-| A night pins a site's table once for each of its names, so it may read two states | [Your own Spark](../../docs/guide/own-spark.md#what-a-night-reads) |
+| A night pins a site's table once for each of its names, so it may read two states | [Your own Spark](../../docs/reference/foreign-tables.md#what-a-night-reads) |
 | A pandas aggregate without keys in a correlated subquery gives NULL over no rows | [Its entry](../bugs/rollup-totals.md) |
 | A crash while a `df.write` publishes leaves a part of its result, and an overwrite of a static partition deletes first | [Its entry](../bugs/stopped-overwrite-loses-result.md) |
 | On another HDFS, an erasure-coded file is not synced, and behind routers a deposed NameNode must be fenced | [The guarantees](../../docs/reference/guarantees.md#1-an-acknowledged-load-survives-any-single-machines-crash) |

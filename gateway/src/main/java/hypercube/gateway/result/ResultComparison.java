@@ -42,7 +42,8 @@ import scala.jdk.javaapi.OptionConverters;
 
 /**
  * A result beside an earlier one, as docs/guide/results.md describes {@code result_changes}. Both are read once, and
- * the rows of a key meet in one window. So no row is multiplied by a repeated key, and keys are equal as they are for a GROUP BY.
+ * the rows of a key meet in one window. So no row is multiplied by a repeated key, and keys are equal as they are for
+ * a GROUP BY.
  */
 public final class ResultComparison {
     private static final String CHANGE = "change";

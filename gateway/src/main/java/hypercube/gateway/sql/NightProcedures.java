@@ -256,7 +256,7 @@ final class NightProcedures {
                             Json.read(call.find(parameter, String.class).orElse(fallback), type))
                     .orElseThrow(() -> call.bad(parameter, "cannot be null"));
         } catch (UncheckedIOException malformed) {
-            throw call.bad(parameter, "is not the JSON that docs/guide/night.md describes");
+            throw call.bad(parameter, "is not the JSON that docs/reference/night-rules.md describes");
         }
     }
 

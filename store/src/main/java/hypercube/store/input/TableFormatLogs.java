@@ -91,7 +91,7 @@ final class TableFormatLogs {
                 ErrorCode.UNSUPPORTED_INPUT,
                 ("%s lies in %s, and only its log %s says which files and rows still count. Read the table with its own"
                                 + " reader, and save that with CREATE TABLE ... AS SELECT or write it to a plain folder;"
-                                + " see docs/reference/csv.md.")
+                                + " see docs/reference/inputs.md.")
                         .formatted(file, format.description, new Path(folder, format.folder)));
     }
 }
