@@ -24,6 +24,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Equal queries run once](equal-queries.md)
 - [Facts: what the shards work out once for all queries](facts.md)
 - [Lookups in large tables, and what else the executors spent on analysts' SQL](lookups-in-shards.md)
+- [The executors' CPU time on a cold cluster](executors-cpu.md)
 - [Counting a chain's paths below other operators](eager-counts.md)
 - [Fewer stages and tasks](fewer-stages-and-tasks.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md). **Superseded** by [One estimate for the whole query](one-ledger.md)

@@ -24,6 +24,13 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
     static final List<String> EXECUTOR_COLLECTOR =
             List.of("-XX:+UseParallelGC", "-XX:NewRatio=6", "-XX:SoftRefLRUPolicyMSPerMB=10");
 
+    /**
+     * The optimising compiler takes half the time, and its code is as fast. The launcher has the same options. See
+     * journal/decisions/executors-cpu.md.
+     */
+    private static final List<String> QUICK_COMPILER =
+            List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150", "-XX:LoopOptsCount=10");
+
     static boolean runsOnSpark(DaemonRole role) {
         return List.of(DaemonRole.NODE, DaemonRole.MASTER, DaemonRole.WORKER, DaemonRole.GATEWAY, DaemonRole.EXECUTOR)
                 .contains(role);
@@ -137,16 +144,15 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                                 // Spark's cleaner asks for a collection every two minutes.
                                 "-XX:+ExplicitGCInvokesConcurrent",
                                 "-XX:MetaspaceSize=256m",
-                                "-XX:+ExitOnOutOfMemoryError",
-                                // Quicker compiling, as in the launcher. See journal/decisions/fixed-costs.md.
-                                "-XX:InlineSmallCode=1000",
-                                "-XX:FreqInlineSize=150",
-                                "-XX:LoopOptsCount=10");
+                                "-XX:+ExitOnOutOfMemoryError");
                     case NAMENODE -> List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+ExitOnOutOfMemoryError");
                     // Checksums need the optimising compiler.
                     case DATANODE -> small("-XX:TieredStopAtLevel=4");
                     default -> small("-XX:TieredStopAtLevel=1");
                 });
+        if (role == DaemonRole.EXECUTOR || role == DaemonRole.GATEWAY) {
+            options.addAll(QUICK_COMPILER);
+        }
         if (role == DaemonRole.EXECUTOR) {
             options.addAll(EXECUTOR_COLLECTOR);
         }
