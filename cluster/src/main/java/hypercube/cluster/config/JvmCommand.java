@@ -20,9 +20,17 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
     /**
      * G1 never moves a large array, so an index might find no gap in a heap that has room. All that Spark manages must fit
      * in the old generation, and what ended queries hold softly must not stay there. See journal/bugs/heap-with-no-gap.md.
+     *
+     * <p>An array that outlives two collections belongs to a whole query or layout, so it is copied no more often than that.
+     * Small survivor spaces leave the room to new arrays. See journal/decisions/executors-cpu.md.
      */
-    static final List<String> EXECUTOR_COLLECTOR =
-            List.of("-XX:+UseParallelGC", "-XX:NewRatio=6", "-XX:SoftRefLRUPolicyMSPerMB=10");
+    static final List<String> EXECUTOR_COLLECTOR = List.of(
+            "-XX:+UseParallelGC",
+            "-XX:NewRatio=6",
+            "-XX:SoftRefLRUPolicyMSPerMB=10",
+            "-XX:SurvivorRatio=14",
+            "-XX:InitialTenuringThreshold=1",
+            "-XX:MaxTenuringThreshold=1");
 
     /**
      * The optimising compiler takes half the time, and its code is as fast. The launcher has the same options. See
