@@ -1,11 +1,9 @@
 package hypercube.spark.foreign
 
-import java.util.concurrent.ConcurrentHashMap
-import java.util.concurrent.locks.ReentrantLock
-
 import scala.util.Try
 
 import com.fasterxml.jackson.databind.JsonNode
+import hypercube.spark.runtime.Memo
 import org.apache.commons.codec.digest.DigestUtils
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
 import org.apache.spark.sql.catalyst.expressions.aggregate.Count
@@ -21,9 +19,9 @@ private final class TablePins(night: SparkSession, log: PinLog) {
 
   private lazy val reader = new StockSession(night)
 
-  private val states = new Memo[State]
-  private val folders = new Memo[Set[String]]
-  private val tables = new Memo[PinnedTable]
+  private val states = new Memo[AnyRef, State]
+  private val folders = new Memo[AnyRef, Set[String]]
+  private val tables = new Memo[AnyRef, PinnedTable]
 
   /** The same only for readings that give the same rows, in any process. No row is read for it. */
   def idOf(table: ForeignTable): String = stateOf(table).id
@@ -70,25 +68,6 @@ private object TablePins {
     override def equals(other: Any): Boolean = PartialFunction.cond(other) { case same: Same => same.value eq value }
 
     override def hashCode: Int = System.identityHashCode(value)
-  }
-
-  /** Those who want one value wait for the first of them. If that one fails or is stopped, the next tries for itself. */
-  private final class Memo[T] {
-    private final class Slot {
-      val lock = new ReentrantLock
-      var value: Option[T] = None
-    }
-
-    private val slots = new ConcurrentHashMap[Any, Slot]
-
-    def apply(key: Any)(make: => T): T = {
-      val slot = slots.computeIfAbsent(key, _ => new Slot)
-      slot.lock.lockInterruptibly()
-      try {
-        if (slot.value.isEmpty) slot.value = Some(make)
-        slot.value.get
-      } finally slot.lock.unlock()
-    }
   }
 
   /** Formats answer this from their metadata or their footers, unless rows have been deleted within files. */

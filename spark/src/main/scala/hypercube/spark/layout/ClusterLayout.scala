@@ -5,7 +5,6 @@ import java.util.concurrent.{CompletableFuture, TimeUnit}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong, AtomicReference}
 
 import scala.annotation.tailrec
-import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.concurrent.duration._
 import scala.util.{Failure, Success, Try}
@@ -15,7 +14,7 @@ import hypercube.spark.layout.facts.LayoutFacts
 import hypercube.spark.ledger.{LayoutBudget, LayoutBuilding, QueryListener}
 import hypercube.spark.logical.{PlanEquivalence, TableSnapshot}
 import hypercube.spark.logical.scans.TableProbe
-import hypercube.spark.runtime.DriverRuntime
+import hypercube.spark.runtime.{DriverRuntime, Memo}
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.classic.SparkSession
@@ -53,9 +52,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   private var isReviewed = false
 
-  private val valueCounts = TrieMap.empty[(TableSnapshot, Int), Double]
-  private val partners = TrieMap.empty[TableProbe, Int]
-  private val smallTables = TrieMap.empty[TableSnapshot, ColumnarRows]
+  private val valueCounts = new Memo[(TableSnapshot, Int), Double]
+  private val partners = new Memo[TableProbe, Int]
+  private val smallTables = new Memo[TableSnapshot, ColumnarRows]
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
 
   /** Until the first building has taken it. */
@@ -209,13 +208,13 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   /** Counted once for the layout, by the first query that asks. */
   def mostPartners(session: SparkSession, probe: TableProbe): Int =
-    partners.getOrElseUpdate(probe, KeyStatistics.mostPartners(session, probe))
+    partners(probe)(KeyStatistics.mostPartners(session, probe))
 
   def fewValues(session: SparkSession, table: TableSnapshot, column: Int): Double =
-    valueCounts.getOrElseUpdate(table -> column, KeyStatistics.fewValues(session, table, column))
+    valueCounts(table -> column)(KeyStatistics.fewValues(session, table, column))
 
   /** All the rows of one of its small tables, which the driver then keeps. */
-  def rowsOf(table: LaidOutTable): ColumnarRows = smallTables.getOrElseUpdate(table.copies.table, table.collect())
+  def rowsOf(table: LaidOutTable): ColumnarRows = smallTables(table.copies.table)(table.collect())
 
   private def change(update: => Unit): Unit = {
     val (dropped, unused) = synchronized {

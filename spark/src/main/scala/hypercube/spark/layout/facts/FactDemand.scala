@@ -17,7 +17,7 @@ import org.apache.spark.sql.catalyst.expressions.{EqualTo, Expression, Not}
  * @param samples by the layout's table
  */
 private[facts] final class FactDemand(
-    val batch: Seq[ScanGraph],
+    batch: Seq[ScanGraph],
     compiler: FactCompiler,
     samples: Seq[ColumnarRows],
     settings: SessionSettings) {

@@ -4,10 +4,12 @@ import java.util.concurrent.CompletableFuture
 
 import scala.collection.mutable
 
+import com.google.common.cache.CacheBuilder
 import hypercube.core.layout.ColumnExtremes
 import hypercube.spark.layout.{ClusterLayout, LayoutGeneration}
 import hypercube.spark.logical.{Fact, TableSnapshot}
 import hypercube.spark.logical.scans.ScanGraph
+import hypercube.spark.runtime.Memo
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.sql.classic.SparkSession
 
@@ -52,7 +54,9 @@ private[layout] final class LayoutFacts(layout: ClusterLayout) {
   }
 
   private val entries = mutable.Map.empty[(Any, SessionSettings), Entry]
-  @volatile private var latestDemand = Option.empty[FactDemand]
+
+  /** By the identity of a batch's list of queries. */
+  private val demands = new Memo[Seq[ScanGraph], FactDemand](CacheBuilder.newBuilder.weakKeys.maximumSize(KeptDemands))
 
   /**
    * Finds one query's facts, and waits for those that must first be made. It throws if the generation is lost meanwhile.
@@ -69,11 +73,7 @@ private[layout] final class LayoutFacts(layout: ClusterLayout) {
     val executors = generation.executors.size
     def copiedRows(fact: SharedFact) =
       compiler.copiedTables(fact).map(_.rows).sum * executors
-    lazy val demand = latestDemand.filter(_.batch eq batch).getOrElse {
-      val counted = new FactDemand(batch, compiler, generation.samples, settings)
-      latestDemand = Some(counted)
-      counted
-    }
+    lazy val demand = demands(batch)(new FactDemand(batch, compiler, generation.samples, settings))
     def pays(fact: SharedFact) = batch.nonEmpty && isEager ||
       copiedRows(fact) <= fact.table.rows / RowsForACopiedOne && demand.of(fact) >= LeastUses
     (table, written) =>
@@ -101,6 +101,7 @@ private[layout] final class LayoutFacts(layout: ClusterLayout) {
 }
 
 private[layout] object LayoutFacts {
+  private val KeptDemands = 4L
 
   /** Making a fact costs about as much as so many queries gain by it. */
   private val LeastUses = 8
