@@ -1,11 +1,13 @@
 package hypercube.gateway.warmup;
 
+import com.sun.management.OperatingSystemMXBean;
 import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.GatewayNights;
 import hypercube.store.Store;
 import hypercube.store.version.LoadVersion;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -28,6 +30,8 @@ public final class GatewayWarmUp {
     private static final int RUN_ROUNDS = 10;
     private static final int MOST_SNAPSHOTS = 32;
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final Duration QUIET_SPELL = Duration.ofSeconds(5);
+    private static final double QUIET_LOAD = 0.2;
 
     private final ServerContext server;
     private final SparkSession session;
@@ -72,7 +76,23 @@ public final class GatewayWarmUp {
     private void plan(int rounds, BooleanSupplier goesOn) throws Exception {
         var night = nightFor(1);
         for (int round = 0; round < rounds && goesOn.getAsBoolean(); round++) {
+            if (round > 0) {
+                yieldAsStandby();
+            }
             night.plan(round, goesOn);
+        }
+    }
+
+    /** A standby does not see the queries that run, and its machine may have an executor that works on them. */
+    private void yieldAsStandby() {
+        var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        // Each reading covers the time since the one before.
+        machine.getCpuLoad();
+        while (server.leadership().leader().isPresent() && !server.leadership().isActive()) {
+            BackgroundThreads.pause(QUIET_SPELL);
+            if (machine.getCpuLoad() < QUIET_LOAD) {
+                return;
+            }
         }
     }
 
