@@ -67,18 +67,21 @@ private[spark] final class QueryReducer(
   private val settings = SessionSettings.of(session)
   private val progress = new ReductionProgress
 
-  /** @param opened by [[OpenedPlan]] */
-  def reduce(opened: LogicalPlan): Option[ReducedPlan] = {
-    val graph = ScanGraph.hopedFor(opened)
+  /**
+   * @param opened by [[OpenedPlan]]
+   * @param hopedFor its [[ScanGraph.hopedFor]], if the caller has that already
+   */
+  def reduce(opened: LogicalPlan, hopedFor: Option[ScanGraph] = None): Option[ReducedPlan] = {
+    val graph = hopedFor.getOrElse(ScanGraph.hopedFor(opened))
     Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
-      val outcome = reduce(opened, graph)
+      val outcome = reduceBy(opened, graph)
       outcome.left.foreach(_.foreach(progress.declined))
       outcome.toOption
     }
   }
 
   /** The reduced plan, or a note on why there is none if that may surprise. */
-  private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
+  private def reduceBy(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
       layout <- layoutFor(opened).filterOrElse(
         found => mayHelp(graph, found) || hasGrown(graph, found) || (AlternativeSeeks.split(opened, found) ne opened),

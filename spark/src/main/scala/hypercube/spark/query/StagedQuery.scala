@@ -33,6 +33,7 @@ private[query] final class StagedQuery private (
     session: SparkSession,
     val written: LogicalPlan,
     opened: LogicalPlan,
+    hopedFor: Option[ScanGraph],
     stages: Seq[SharedSubplan],
     isCollected: Boolean) {
   import StagedQuery._
@@ -70,7 +71,7 @@ private[query] final class StagedQuery private (
     val reduced = stats.flatMap { own =>
       if (UnsharedChoices.holdBack(written)) own.declined(UnsharedChoices.Reason)
       if (own.listener.canTellEstimate) stages.filter(_.inputs.isEmpty).foreach(reduceAhead(_, own))
-      reduce(written, opened, own)
+      reduce(written, opened, hopedFor, own)
     }
     val plan = reduced.fold(written)(_.plan)
     PreparedJoins.replace(written, plan)
@@ -81,7 +82,7 @@ private[query] final class StagedQuery private (
   }
 
   private def reduceAhead(stage: SharedSubplan, stats: QueryStats): Unit = if (stage.isPending) {
-    val reduced = reduce(stage.optimised, WantedGroups.of(session, stage, opened), stats)
+    val reduced = reduce(stage.optimised, WantedGroups.of(session, stage, opened), None, stats)
     for (own <- reduced) {
       stage.runAs(settled(own.plan))(own.survivors.useFor)
       stats.reduced(stage.optimised, own.plan)
@@ -89,14 +90,14 @@ private[query] final class StagedQuery private (
   }
 
   /** An input that is computed for the reduction may raise an error on a row that Spark's plan would never reach. */
-  private def reduce(plan: LogicalPlan, scans: => LogicalPlan, stats: QueryStats): Option[ReducedPlan] = {
+  private def reduce(plan: LogicalPlan, scans: => LogicalPlan, graph: Option[ScanGraph], stats: QueryStats): Option[ReducedPlan] = {
     val conf = tuning(session)
     if (!stats.mayReduce || !QueryReducer.mayReduce(session, conf, plan)) None
     else
       scopes.inQuery { scope =>
         try {
           val reduced = scopes.attempt(scope)(
-            new QueryReducer(session, _, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(scans))
+            new QueryReducer(session, _, conf, stats.listener, ShuffleBound.mostRows(session)).reduce(scans, graph))
           reduced.foreach(own => stats.estimated(own.estimatedProbes))
           reduced
         } catch {
@@ -123,10 +124,10 @@ private[query] object StagedQuery {
     lazy val hasReducibleSubquery = plan.subqueriesAll.exists(mayReduce)
     Option
       .when((mayReduce(plan) || hasReducibleSubquery) && isOpen)(OpenedPlan.of(session, plan))
-      .filter(opened => stages.nonEmpty || hasReducibleSubquery || !ScanGraph.hopedFor(opened).isEmpty)
-      .map { opened =>
+      .map(opened => opened -> Option.unless(stages.nonEmpty || hasReducibleSubquery)(ScanGraph.hopedFor(opened)))
+      .collect { case (opened, graph) if !graph.exists(_.isEmpty) =>
         PreparedJoins.withhold(plan)
-        new StagedQuery(session, plan, opened, stages, isCollected)
+        new StagedQuery(session, plan, opened, graph, stages, isCollected)
       }
   }
 

@@ -157,10 +157,11 @@ private[scans] object FactFolding {
       }
     def keysOf(host: Witness) =
       others.filter(isMatch(host)).filter(test => PartnerColumn.keyIn(substitute(test, own)).isDefined)
-    hosts.filter(keysOf(_).nonEmpty).maxByOption(host => (keysOf(host).size, rowsOf(host))).map { host =>
+    val keyed = hosts.map(host => host -> keysOf(host)).filter(_._2.nonEmpty)
+    keyed.maxByOption { case (host, keys) => (keys.size, rowsOf(host)) }.map { case (host, keys) =>
       // A comparison of times only picks the partner, as among a price's periods. Any other may be a threshold.
       def picksPartner(test: Expression) =
-        keysOf(host).contains(test) || isMatch(host)(test) && WordTypes.areTimes(test.children.head.dataType)
+        keys.contains(test) || isMatch(host)(test) && WordTypes.areTimes(test.children.head.dataType)
       val tests =
         (others.filter(if (isSmall(partner.scan)) isMatch(host) else picksPartner) ++ alone).map(substitute(_, own))
       val values = lookedUp(partner.scan, own.toSeq, tests, isOptional = false)
