@@ -1,5 +1,6 @@
 package hypercube.cli.night;
 
+import com.google.common.collect.Queues;
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.cli.client.GatewaySession;
 import hypercube.gateway.BackgroundThreads;
@@ -7,23 +8,32 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.night.FolderRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.Row;
 
 /** Fetches a night's requests for its folder on this machine, carries them out side by side, and sends the replies in groups. */
 final class FolderRequestLoop implements AutoCloseable {
     private static final FolderRequest.Reply END = new FolderRequest.Reply(0, null, null);
 
+    /** How long a reply waits for the others that are under way. */
+    private static final Duration LINGER = Duration.ofMillis(30);
+
     private final LocalNightFolder folder;
     private final GatewaySession gateway;
     private final String night;
     private final BlockingQueue<FolderRequest.Reply> replies = new LinkedBlockingQueue<>();
     private final List<CompletableFuture<Void>> underWay = new ArrayList<>();
+
+    /** The requests whose replies have not been sent. */
+    private final AtomicInteger owed = new AtomicInteger();
+
     private volatile boolean isClosed;
 
     /** @param night its {@code out} at the gateway */
@@ -58,6 +68,7 @@ final class FolderRequestLoop implements AutoCloseable {
 
     private synchronized void begin(List<Row> rows) {
         underWay.removeIf(CompletableFuture::isDone);
+        owed.addAndGet(rows.size());
         for (Row row : isClosed ? List.<Row>of() : rows) {
             var request = new FolderRequest(
                     row.getLong(0),
@@ -81,7 +92,8 @@ final class FolderRequestLoop implements AutoCloseable {
     private void send() {
         while (true) {
             var group = new ArrayList<>(List.of(Uninterruptibles.takeUninterruptibly(replies)));
-            replies.drainTo(group);
+            Queues.drainUninterruptibly(replies, group, owed.get() - 1, LINGER);
+            owed.addAndGet(-group.size());
             if (isClosed) {
                 return;
             }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -26,10 +27,12 @@ import java.util.function.Function;
  */
 public final class ClientNightFolder implements NightFolder {
     private static final int MOST_BYTES_AT_ONCE = 16 << 20;
+    private static final int RUNNING_FOR_EACH_HELD = 3;
     private static final byte[] NO_BYTES = {};
 
     private final String path;
     private final AtomicLong numbers = new AtomicLong();
+    private final AtomicInteger running = new AtomicInteger();
     private final BlockingQueue<FolderRequest> untaken = new LinkedBlockingQueue<>();
     private final Map<Long, CompletableFuture<FolderRequest.Reply>> unanswered = new ConcurrentHashMap<>();
     private volatile CodedFailure closed;
@@ -38,15 +41,23 @@ public final class ClientNightFolder implements NightFolder {
         this.path = path;
     }
 
-    /** The client's next requests, each of which it gets once. There are none if none comes within the wait. */
-    public List<FolderRequest> takeRequests(Duration wait) throws InterruptedException {
+    /**
+     * The client's next requests, each of which it gets once. There are none if none comes within the wait.
+     *
+     * @param linger how long the first may wait for more, while many queries run and the cores therefore have other work
+     */
+    public List<FolderRequest> takeRequests(Duration wait, Duration linger) throws InterruptedException {
         var requests = new ArrayList<FolderRequest>();
         long bytes = 0;
-        for (var next = untaken.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
-                next != null;
-                next = bytes < MOST_BYTES_AT_ONCE ? untaken.poll() : null) {
+        FolderRequest next = untaken.poll(wait.toMillis(), TimeUnit.MILLISECONDS);
+        long endNanos = System.nanoTime() + linger.toNanos();
+        while (next != null) {
             requests.add(next);
             bytes += next.text().length() + next.bytes().length;
+            boolean mayLinger = requests.size() < running.get() / RUNNING_FOR_EACH_HELD;
+            next = bytes < MOST_BYTES_AT_ONCE
+                    ? untaken.poll(mayLinger ? endNanos - System.nanoTime() : 0, TimeUnit.NANOSECONDS)
+                    : null;
         }
         return requests;
     }
@@ -91,7 +102,13 @@ public final class ClientNightFolder implements NightFolder {
 
     @Override
     public ObjectNode publish(String name, Function<Optional<BatchEngine.Target>, BatchEngine.Answer> run) {
-        BatchEngine.Answer answer = run.apply(Optional.empty());
+        BatchEngine.Answer answer;
+        running.incrementAndGet();
+        try {
+            answer = run.apply(Optional.empty());
+        } finally {
+            running.decrementAndGet();
+        }
         ask(Action.PUBLISH, name, Json.write(answer.report()), answer.head());
         return answer.report();
     }

@@ -45,6 +45,10 @@ import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 final class NightProcedures {
     private static final String NIGHT_COLUMNS = "night STRING, notes ARRAY<STRING>";
     private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
+
+    /** Each call of a remote client is planned as a statement, so requests go to it in groups. */
+    private static final Duration LINGER = Duration.ofMillis(300);
+
     private static final ProcedureParameter OUT = required("out", StringType);
 
     private static final ProcedureParameter OUT_UNLESS_NAMED = optional("out", StringType);
@@ -197,7 +201,8 @@ final class NightProcedures {
 
     private static ProcedureResult requests(ProcedureCall call) throws Exception {
         Optional<ClientNightFolder> folder = clientFolder(call, LONGEST_POLL);
-        List<FolderRequest> requests = folder.isPresent() ? folder.get().takeRequests(LONGEST_POLL) : List.of();
+        Duration linger = call.session().sparkContext().isLocal() ? Duration.ZERO : LINGER;
+        List<FolderRequest> requests = folder.isPresent() ? folder.get().takeRequests(LONGEST_POLL, linger) : List.of();
         return ProcedureResult.rows(
                 "number BIGINT, action STRING, name STRING, text STRING, bytes BINARY",
                 requests.stream()
