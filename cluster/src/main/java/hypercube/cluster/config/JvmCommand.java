@@ -151,6 +151,10 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                                 "-XX:+UseG1GC",
                                 // Spark's cleaner asks for a collection every two minutes.
                                 "-XX:+ExplicitGCInvokesConcurrent",
+                                // Each sweep of the compiled code scans every thread's stack.
+                                "-XX:SweeperThreshold=5",
+                                // Spark makes a logger for each run of its rules. The usual selector walks the stack.
+                                "-Dlog4j2.contextSelector=org.apache.logging.log4j.core.selector.BasicContextSelector",
                                 "-XX:MetaspaceSize=256m",
                                 "-XX:+ExitOnOutOfMemoryError");
                     case NAMENODE -> List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+ExitOnOutOfMemoryError");
