@@ -90,7 +90,11 @@ private[query] final class StagedQuery private (
   }
 
   /** An input that is computed for the reduction may raise an error on a row that Spark's plan would never reach. */
-  private def reduce(plan: LogicalPlan, scans: => LogicalPlan, graph: Option[ScanGraph], stats: QueryStats): Option[ReducedPlan] = {
+  private def reduce(
+      plan: LogicalPlan,
+      scans: => LogicalPlan,
+      graph: Option[ScanGraph],
+      stats: QueryStats): Option[ReducedPlan] = {
     val conf = tuning(session)
     if (!stats.mayReduce || !QueryReducer.mayReduce(session, conf, plan)) None
     else
@@ -125,9 +129,10 @@ private[query] object StagedQuery {
     Option
       .when((mayReduce(plan) || hasReducibleSubquery) && isOpen)(OpenedPlan.of(session, plan))
       .map(opened => opened -> Option.unless(stages.nonEmpty || hasReducibleSubquery)(ScanGraph.hopedFor(opened)))
-      .collect { case (opened, graph) if !graph.exists(_.isEmpty) =>
-        PreparedJoins.withhold(plan)
-        new StagedQuery(session, plan, opened, graph, stages, isCollected)
+      .collect {
+        case (opened, graph) if !graph.exists(_.isEmpty) =>
+          PreparedJoins.withhold(plan)
+          new StagedQuery(session, plan, opened, graph, stages, isCollected)
       }
   }
 
