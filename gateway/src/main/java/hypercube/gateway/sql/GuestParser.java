@@ -18,14 +18,14 @@ import scala.collection.immutable.Seq;
 
 /**
  * On a site's own Spark, only our own statements go to the {@link GatewayParser}. All others stay the site's parser's,
- * and get only the fixes of parameters, variables and comments.
+ * and get only the fixes of parameters, variables and comments, and a schema before a table function's name.
  */
 record GuestParser(SparkSession session, ParserInterface host) implements ParserInterface {
     private static final Pattern CALL = Pattern.compile("(?i)\\s*+CALL\\s++(?:hypercube\\.)?(\\w++)\\s*+\\(");
 
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
-        return isOurs(sql) ? ours().parsePlan(sql) : host.parsePlan(mended(sql));
+        return isOurs(sql) ? ours().parsePlan(sql) : QualifiedTableFunctions.parse(mended(sql), host::parsePlan);
     }
 
     @Override
@@ -33,17 +33,19 @@ record GuestParser(SparkSession session, ParserInterface host) implements Parser
         if (isOurs(sql)) {
             return ours().parsePlanWithParameters(sql, context);
         }
-        return host.parsePlanWithParameters(mended(sql), mends() ? GatewayParser.pasted(context) : context);
+        ParameterContext values = mends() ? GatewayParser.pasted(context) : context;
+        return QualifiedTableFunctions.parse(mended(sql), text -> host.parsePlanWithParameters(text, values));
     }
 
     @Override
     public LogicalPlan parseQuery(String sql) throws ParseException {
-        return host.parseQuery(sql);
+        return QualifiedTableFunctions.parse(sql, host::parseQuery);
     }
 
     @Override
     public Expression parseExpression(String sql) throws ParseException {
-        return host.parseExpression(mends() ? new TextVariables(session).pasteInto(sql) : sql);
+        return QualifiedTableFunctions.parse(
+                mends() ? new TextVariables(session).pasteInto(sql) : sql, host::parseExpression);
     }
 
     @Override

@@ -10,6 +10,9 @@ import hypercube.store.catalog.VersionCatalog;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.SparkSqlParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -80,6 +83,13 @@ class StoredFunctionsTest {
             """)
     void aCallGivesWhatItsBodyWould(String sql, String expected) {
         assertEquals(expected, firstColumn(sql));
+    }
+
+    @Test
+    void aSitesOwnParserTakesASchemaBeforeATableFunction() throws ParseException {
+        var own = (org.apache.spark.sql.classic.SparkSession) session;
+        var parsed = new GuestParser(own, new SparkSqlParser()).parsePlan("FROM hypercube.public.paid_by(1)");
+        assertEquals(2, Dataset.ofRows(own, parsed).count());
     }
 
     @Test
@@ -170,6 +180,12 @@ class StoredFunctionsTest {
                 "FROM hunt(leeway() / 10, 50)",
                 "FROM range(leeway()) r(n)",
                 "FROM VALUES (leeway())",
+                "SELECT n FROM (SELECT src, amount FROM pay) PIVOT (sum(amount) FOR src IN (leeway() AS n))",
+                "SELECT to_json(named_struct(concat('f', leeway()), id)) FROM pay",
+                "SELECT from_json('{\"f2\": 7}', concat('f', leeway(), ' INT')) FROM pay",
+                "SELECT IDENTIFIER(IF(leeway() = 2, 'src', 'dst')) FROM pay",
+                "SELECT (SELECT count(*) + max(p.id) FROM range(leeway()) r JOIN pay p WHERE p.id = q.id) FROM pay q",
+                "WITH few AS (FROM range(leeway())) SELECT id FROM few ORDER BY id DESC LIMIT 1",
                 "SELECT e FROM pay, LATERAL explode(array(id, leeway())) t(e)"
             })
     void aDataFrameKnowsAFunctionThatOnlyGaveAnArgument(String sql) {
@@ -178,6 +194,21 @@ class StoredFunctionsTest {
         assertEquals(firstColumn(sql.replace("leeway()", "2")), firstColumn("FROM remembered"));
         session.sql("CREATE OR REPLACE FUNCTION leeway() RETURN 1");
         assertRefused("FROM remembered", "build it again");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT count(*) FROM range(outer_one())                    | 1
+            SELECT parsed().f1                                         | 7
+            """)
+    void aDataFrameKnowsAFunctionThatAnotherHasCalled(String sql, String expected) {
+        session.sql("CREATE OR REPLACE FUNCTION inner_one() RETURN 1");
+        session.sql("CREATE OR REPLACE FUNCTION outer_one() RETURN inner_one()");
+        session.sql("CREATE OR REPLACE FUNCTION parsed() RETURN from_csv('7', concat('f', inner_one(), ' INT'))");
+        session.sql(sql).createOrReplaceTempView("remembered");
+        assertEquals(expected, firstColumn("FROM remembered"));
+        session.sql("CREATE OR REPLACE FUNCTION inner_one() RETURN 2");
+        assertRefused("FROM remembered", "inner_one is not as it was");
     }
 
     private void assertRefused(String sql, String words) {

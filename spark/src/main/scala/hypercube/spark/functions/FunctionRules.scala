@@ -26,6 +26,7 @@ object FunctionRules {
   def install(extensions: SparkSessionExtensions, functions: Lookup): Unit = {
     extensions.injectHintResolutionRule(new FindCalls(_, functions))
     extensions.injectResolutionRule(_ => ExpandCalls)
+    extensions.injectPostHocResolutionRule(_ => RememberLostCalls)
     extensions.injectPlanNormalizationRule(new RequireSameDefinitions(_, functions))
   }
 
@@ -56,41 +57,34 @@ object FunctionRules {
           }
       }
       .resolveOperatorsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) { case step =>
-        val called = mutable.Buffer.empty[SqlFunction]
-        val pending = step.transformExpressionsDownWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
+        step.transformExpressionsDownWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
           case call: UnresolvedFunction if !call.isInternal =>
             find(call.nameParts, catalog.lookupBuiltinOrTempFunction(_).nonEmpty).fold[Expression](call) { function =>
               if (function.givesTable) function.refuse("it gives a table, so write it after FROM")
               if (call.isDistinct || call.ignoreNulls || call.children.size > call.arguments.size)
                 function.refuse("it is no aggregate")
-              called += function
               PendingCall(function, call.arguments)
             }
         }
-        if (keepsOnlyValues(step)) called.foldRight[LogicalPlan](pending)(_.marked(_)) else pending
       }
-
-    /** A name among VALUES may be DEFAULT, which Spark finds only right below an INSERT. */
-    private def keepsOnlyValues(step: LogicalPlan): Boolean = step match {
-      case _: UnresolvedTableValuedFunction | _: PendingTable => true
-      case rows: UnresolvedInlineTable => !rows.containsPattern(UNRESOLVED_ATTRIBUTE)
-      case _ => false
-    }
 
     private def find(name: Seq[String], isSparks: String => Boolean): Option[SqlFunction] =
       if (name.size == 1 && isSparks(name.head)) None else functions.find(session, name).toScala
   }
 
   private object ExpandCalls extends Rule[LogicalPlan] {
-    override def apply(plan: LogicalPlan): LogicalPlan =
-      plan.resolveOperatorsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) { case step =>
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      val values = mutable.Buffer.empty[Expression]
+      val expanded = plan.resolveOperatorsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) { case step =>
         step.transformExpressionsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
-          case call: PendingCall if call.childrenResolved => call.function.valueOf(call.children)
+          case call: PendingCall if call.childrenResolved => values.addOne(call.function.valueOf(call.children)).last
         } match {
           case PendingTable(function, arguments) if arguments.forall(_.resolved) => function.tableOf(arguments)
           case other => other
         }
       }
+      RememberLostCalls.noting(expanded, values.toSeq)
+    }
   }
 
   /** A DataFrame remembers the bodies that it was built on, and its query must read one version. */

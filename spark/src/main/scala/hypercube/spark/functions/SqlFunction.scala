@@ -60,7 +60,7 @@ final class SqlFunction(
   }
 
   /** Tells that the rows depend on this definition, and drops none. */
-  private[functions] def marked(rows: LogicalPlan): LogicalPlan =
+  private def marked(rows: LogicalPlan): LogicalPlan =
     Filter(ExpandedCall(Literal.TrueLiteral, fullName, definition)(name), rows)
 
   private def expand(binding: ParameterBinding): LogicalPlan = {
