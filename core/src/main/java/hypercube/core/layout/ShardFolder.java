@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,13 +43,24 @@ public final class ShardFolder {
     /** Queries need the disk more. */
     private static final int FREE_BYTES_PER_SAVED_BYTE = 4;
 
+    private static final Duration LONGEST_READ = Duration.ofSeconds(20);
+
     private final Path root;
+    private final Duration longestRead;
+
+    /** The reads that were given up and have not ended. While there is one, the disk is not asked again. */
+    private final Set<CompletableFuture<?>> hanging = ConcurrentHashMap.newKeySet();
 
     /** @param shards those of which the first copy is there, which is written last */
     public record Holding(BitSet shards, boolean isDescribed) implements Serializable {}
 
     public ShardFolder(Path root) {
+        this(root, LONGEST_READ);
+    }
+
+    ShardFolder(Path root, Duration longestRead) {
         this.root = root;
+        this.longestRead = longestRead;
     }
 
     /** By name. */
@@ -153,7 +167,27 @@ public final class ShardFolder {
         T readFrom(InputStream in) throws IOException;
     }
 
-    private static <T> Optional<T> read(Path path, Reader<T> reader) {
+    /** A disk that hangs holds a thread for good, so that is none of the caller's. The file then counts as missing. */
+    private <T> Optional<T> read(Path path, Reader<T> reader) {
+        if (!hanging.isEmpty()) {
+            return Optional.empty();
+        }
+        var reading = CompletableFuture.supplyAsync(() -> readOrDelete(path, reader), work -> {
+            var thread = new Thread(work, "hypercube-saved-shard");
+            thread.setDaemon(true);
+            thread.start();
+        });
+        Optional<T> found = reading.copy()
+                .completeOnTimeout(Optional.empty(), longestRead.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (!reading.isDone()) {
+            hanging.add(reading);
+            reading.whenComplete((late, failure) -> hanging.remove(reading));
+        }
+        return found;
+    }
+
+    private static <T> Optional<T> readOrDelete(Path path, Reader<T> reader) {
         try (InputStream in = SealedFile.open(path)) {
             return Optional.of(reader.readFrom(in));
         } catch (IOException unusable) {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,18 @@ class ShardFolderTest {
         assertEquals(
                 PosixFilePermissions.fromString("rw-------"),
                 Files.getPosixFilePermissions(root.resolve(LATEST + ".description")));
+    }
+
+    /** A named pipe without a writer cannot be opened. */
+    @Test
+    void aDiskThatHangsHasNoFiles() throws Exception {
+        Path pipe = root.resolve(OLD + ".description");
+        assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+        var folder = new ShardFolder(root, Duration.ofMillis(50));
+        folder.describe(LATEST, new byte[] {1});
+        assertEquals(Optional.empty(), folder.description(OLD));
+        assertEquals(Optional.empty(), folder.description(LATEST));
+        Files.newOutputStream(pipe).close();
     }
 
     @Test

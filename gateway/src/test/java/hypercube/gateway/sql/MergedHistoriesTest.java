@@ -205,10 +205,21 @@ class MergedHistoriesTest {
         assertEquals(whole, nightFromFiles());
         assertEquals(0, nightFromFiles());
 
-        layoutRowsOfANight("SELECT count(*) FROM hops a JOIN ada.notes n ON n.id = a.src");
+        String withNotes = "SELECT count(*) FROM hops a JOIN ada.notes n ON n.id = a.src";
+        layoutRowsOfANight(withNotes);
         assertEquals(2, standing().definition().tables().size());
         restart();
         assertEquals(1, filesIn(folder, ".description").size(), "an analyst's table is not saved");
+
+        sql("INSERT INTO ada.notes SELECT 4711 FROM range(500)");
+        layoutRowsOfANight(withNotes);
+        assertTrue(standing().definition().spec().heavyIndex(4711) >= 0);
+        sql("INSERT INTO hops " + nextDay());
+        layoutRowsOfANight();
+        assertTrue(standing().definition().spec().heavyIndex(4711) >= 0, "a later layout is cut alike");
+        restart();
+        assertEquals(List.of(), filesIn(folder, ""), "nor is one of its keys");
+        whole += 2 * DAY;
 
         FileUtils.deleteDirectory(folder.toFile());
         Files.writeString(folder, "Nothing can be written below a file.");

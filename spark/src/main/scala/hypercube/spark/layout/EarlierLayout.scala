@@ -8,6 +8,9 @@ private[layout] trait EarlierLayout {
   /** Has at least its number of shards and its heavy keys. */
   def spec: LayoutSpec
 
+  /** Whether a heavy key may have come from a table that is not public. Such a key is written to no file. */
+  def hasPrivateKeys: Boolean
+
   /** The table that was laid out for this wish, or for one that includes it. */
   def tableFor(wish: TableCopies): Option[LaidOutTable]
 

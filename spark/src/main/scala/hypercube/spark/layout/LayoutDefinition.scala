@@ -60,6 +60,8 @@ private[layout] final case class LaidOutTable(
     unsurveyedRows: Long = 0) {
   def rows: Long = copies.table.rows
 
+  def isPublic: Boolean = files.exists(_.isPublic)
+
   lazy val outline: Option[TableOutline] = TableOutline.of(this)
 
   /** Whether its [[merge]] is for that table's shards. */
@@ -109,7 +111,8 @@ private[spark] final case class LayoutDefinition(
     heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings,
-    magnify: Magnification)
+    magnify: Magnification,
+    hasPrivateKeys: Boolean)
     extends EarlierLayout {
   def rows: Long = tables.map(_.rows).sum
 

@@ -126,10 +126,11 @@ private[spark] object LayoutDesigner {
         val specs = java.util.List.copyOf(tables.map(_.spec).asJava)
         def best(slack: Double) = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf, slack))
         val isContinued = known.exists(_.isDefined) || unknown.exists(_.isRight)
-        val spec = earlier
-          .map(_.spec)
-          .filter(own => isContinued && conf.shards.forall(_ == own.shards) && suits(own, best(MostGrowth)))
-          .fold(best(1))(_.withTables(specs))
+        val kept = earlier.filter { own =>
+          isContinued && conf.shards.forall(_ == own.spec.shards) && suits(own.spec, best(MostGrowth))
+        }
+        val spec = kept.fold(best(1))(_.spec.withTables(specs))
+        val publicKeys = heavyKeys(tables.filter(_.isPublic), cluster, planned, conf, 1)
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
         LayoutDefinition(
           spec,
@@ -139,7 +140,9 @@ private[spark] object LayoutDesigner {
           heapBytes,
           cluster.workingBytes,
           SessionSettings.of(session),
-          conf.magnify)
+          conf.magnify,
+          kept.fold(!spec.heavyKeys.forall(publicKeys.contains))(_.hasPrivateKeys)
+        )
       },
       f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
     )
@@ -313,7 +316,7 @@ private[spark] object LayoutDesigner {
       planned: ClusterModel,
       conf: HypercubeConf,
       slack: Double): Array[Long] = {
-    val executorRows = (tables.map(_.rows).max * planned.executorLoad).toLong / cluster.executors
+    val executorRows = (tables.map(_.rows).maxOption.getOrElse(0L) * planned.executorLoad).toLong / cluster.executors
     val weighed = for {
       table <- tables
       ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size

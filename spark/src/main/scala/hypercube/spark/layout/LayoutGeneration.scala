@@ -196,7 +196,7 @@ private[spark] final class LayoutGeneration(
   def save(): Unit = if (!isLost && definition.tables.exists(_.files.isDefined)) {
     val tables = for {
       (table, number) <- definition.tables.zipWithIndex if SavedTable.isWorthIt(runtime.context, definition.movedRows)
-      outline <- table.outline if table.files.exists(_.isPublic)
+      outline <- table.outline if table.isPublic && !definition.hasPrivateKeys
     } yield number -> SavedTable(outline, definition.spec.shards, definition.spec.heavyKeys.toVector, checksums(number))
     val names = tables.toMap.transform((_, table) => table.name)
     val descriptions = tables.toMap.transform((_, table) => table.bytes)

@@ -20,6 +20,8 @@ private[layout] final class SavedLayout private (
     extends EarlierLayout {
   override val spec: LayoutSpec = new LayoutSpec(tables.head.shards, java.util.List.of(), tables.head.heavyKeys.toArray)
 
+  override def hasPrivateKeys: Boolean = false
+
   override def tableFor(wish: TableCopies): Option[LaidOutTable] = None
 
   override protected def outlines: Seq[TableOutline] = tables.map(_.outline)
