@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaRDD;
@@ -17,6 +18,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.hypercube.BlockPeers;
 import org.apache.spark.storage.hypercube.StoredBlock;
 import org.apache.spark.storage.hypercube.UnlistedBlocks;
 import org.junit.jupiter.api.Tag;
@@ -56,10 +58,26 @@ class ReplicatedRddTest {
 
             var stored = store(context);
             assertADownloadGoesWithItsTask(JavaSparkContext.fromSparkContext(context));
+            assertNoCopyIsLeftToAPredecessor(context);
             assertTrue(context.killExecutor("0"));
             Eventually.holds("the first is gone", () -> !scheduler.locations().contains("0"));
             assertEquals(ROWS, stored.collect());
         }
+    }
+
+    /** The driver plays an executor that remembers a lost peer, on whose port a living one listens. */
+    private static void assertNoCopyIsLeftToAPredecessor(SparkContext context) throws IllegalAccessException {
+        var blocks = context.env().blockManager();
+        var living = blocks.master().getPeers(blocks.blockManagerId()).head();
+        var lost = BlockManagerId.apply("lost", living.host(), living.port(), Option.empty());
+        var peers = BlockPeers.of(blocks);
+        var remembered = scala.collection.immutable.Map.from(
+                CollectionConverters.asScala(Map.of("lost", lost, living.executorId(), living)));
+        FieldUtils.writeField(peers, "known", remembered, true);
+        var block = UnlistedBlocks.name(context.newRddId(), 0, true);
+        StoredBlock.put(block, CollectionConverters.asScala(ROWS.iterator()), ClassTag.apply(Integer.class));
+        assertEquals(Option.empty(), peers.copy(block, new scala.collection.immutable.Set.Set1<>("lost")));
+        assertEquals(Option.apply(living.executorId()), peers.copy(block, remembered.keySet()));
     }
 
     /** A block of unknown size comes through a file. Four tasks at once take the slots of both executors. */

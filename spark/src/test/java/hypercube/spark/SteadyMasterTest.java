@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import scala.Option;
 import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
@@ -120,6 +123,34 @@ class SteadyMasterTest {
         reportLostConnection(successor.address());
         assertEquals(1, stateOf(master).activeApps().length);
         assertEquals(1, stateOf(master).completedApps().length);
+    }
+
+    /** Each leader dies with the one worker, so no living executor shows which ids were given. */
+    @Test
+    void noLeaderGivesAnExecutorTheIdOfALostOne(@TempDir Path state) throws Exception {
+        SparkConf shared = conf.clone()
+                .set("spark.deploy.recoveryMode", "FILESYSTEM")
+                .set("spark.deploy.recoveryDirectory", state.toString());
+        var register = driverIn(processAt("127.0.0.2", 0), "gateway");
+        var worker = workerIn(processAt("127.0.0.2", 0));
+        var ids = new HashSet<Object>();
+        for (int term = 0; term < 3; term++) {
+            RpcEnv process = processAt("127.0.0.2", 0);
+            RpcEndpointRef leader = process.setupEndpoint("Master", new SteadyMaster(process, 0, security, shared));
+            Eventually.holds("it leads", () -> stateOf(leader).status() != RecoveryState.STANDBY());
+            if (term == 0) {
+                leader.send(worker);
+                leader.send(register);
+            } else {
+                leader.send(new DeployMessages.WorkerSchedulerStateResponse(WORKER, none(), none()));
+                leader.send(new DeployMessages.MasterChangeAcknowledged(
+                        stateOf(leader).activeApps()[0].id()));
+            }
+            ids.add(stateOf(leader).activeApps()[0].executors().keys().head());
+            process.shutdown();
+            process.awaitTermination();
+        }
+        assertEquals(3, ids.size(), ids::toString);
     }
 
     /** Twenty looks make one patience. */

@@ -28,6 +28,9 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
   /** Until when each comes last, so that a frozen peer delays only the copies that were under way. */
   private val avoided: TrieMap[String, Deadline] = TrieMap.empty
 
+  /** Until when each one's port cannot have passed to another executor. */
+  private val confirmed: TrieMap[String, Deadline] = TrieMap.empty
+
   private lazy val driver: RpcEndpointRef =
     RpcUtils.makeDriverRef(CoarseGrainedSchedulerBackend.ENDPOINT_NAME, blocks.conf, SparkEnv.get.rpcEnv)
 
@@ -45,7 +48,7 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
       .inOrder(blocks.blockManagerId, peers)
       .sortBy(peer => avoided.contains(peer.executorId))
       .take(BlockPeers.MostTriedPeers)
-      .find(upload(block, _))
+      .find(peer => upload(block, peer) && isStillThere(peer))
       .map(_.executorId)
   }
 
@@ -95,6 +98,18 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
     } finally blocks.releaseLockAndDispose(block, data)
   }
 
+  /**
+   * Whether it was this peer that has just taken a copy, and not a successor on its port, where no reader would look. The
+   * driver is asked only after a pause in which an executor could have started.
+   */
+  private def isStillThere(peer: BlockManagerId): Boolean = {
+    confirmed.filterInPlace((_, until) => until.hasTimeLeft())
+    val isThere = confirmed.contains(peer.executorId) || isAlive(peer.executorId)
+    if (isThere) confirmed(peer.executorId) = BlockPeers.QuickestStart.fromNow
+    else avoided(peer.executorId) = BlockPeers.Avoidance.fromNow
+    isThere
+  }
+
   private def attempt[T](what: String, peer: BlockManagerId)(transfer: => T): Option[T] = Try(transfer) match {
     case Failure(cause) =>
       logWarning(s"Could not $what executor ${peer.executorId}: ${Option(cause.getCause).getOrElse(cause)}")
@@ -119,6 +134,7 @@ final class BlockPeers private (private val blocks: BlockManager) extends Loggin
 object BlockPeers {
   private val MostTriedPeers: Int = 4
   private val Avoidance: FiniteDuration = 1.minute
+  private val QuickestStart: FiniteDuration = 1.second
   private var current: Option[BlockPeers] = None
 
   /**

@@ -6,6 +6,7 @@ import scala.collection.mutable
 import scala.concurrent.duration._
 import scala.io.Source
 
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.{SecurityManager, SparkConf}
 import org.apache.spark.deploy.DeployMessages._
 import org.apache.spark.deploy.ExecutorState
@@ -17,7 +18,7 @@ import org.apache.spark.deploy.master.{
   WorkerInfo,
   WorkerState
 }
-import org.apache.spark.deploy.master.MasterMessages.CheckForWorkerTimeOut
+import org.apache.spark.deploy.master.MasterMessages.{CheckForWorkerTimeOut, ElectedLeader}
 import org.apache.spark.executor.ExecutorExitCode
 import org.apache.spark.internal.config.Worker.WORKER_TIMEOUT
 import org.apache.spark.rpc.{RpcAddress, RpcCallContext, RpcEnv}
@@ -65,6 +66,9 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
       case Supervised => supervisorsSilentLooks = Some(0)
       case Wake(worker) => worker.coresUsed -= worker.cores
       case Drop(application) => idToApp.get(application).foreach(removeApplication(_, ApplicationState.KILLED))
+      case ElectedLeader =>
+        super.receive(message)
+        skipGivenExecutorIds()
       case CheckForWorkerTimeOut =>
       // The worker has been told of this master, and will say which executors it runs. If it were registered before
       // that, Spark would kill them as strangers.
@@ -103,6 +107,19 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
   override def onDisconnected(address: RpcAddress): Unit = {
     haltIfFrozen()
     if (!connectionAt(address).exists(_.getChannel.isActive)) dismiss(address)
+  }
+
+  /**
+   * Spark's own counts on from the highest id that is still alive, so a lost executor would get a namesake. Each leader
+   * that inherits applications stores its number, and has a range of ids to itself.
+   */
+  private def skipGivenExecutorIds(): Unit = if (idToApp.nonEmpty) {
+    val earlier = persistenceEngine.read[Integer](Takeover).map(_.intValue)
+    val own = earlier.maxOption.getOrElse(0) + 1
+    persistenceEngine.persist(Takeover + own, Integer.valueOf(own))
+    earlier.foreach(number => persistenceEngine.unpersist(Takeover + number))
+    val first = (own % (Int.MaxValue / IdsOfALeader)) * IdsOfALeader
+    idToApp.values.foreach(FieldUtils.writeField(_, "nextExecutorId", first, true))
   }
 
   private def isBeingRecovered(worker: String) = idToWorker.get(worker).exists(_.state == WorkerState.UNKNOWN)
@@ -153,6 +170,9 @@ object SteadyMaster {
   val StandsBy: String = "HYPERCUBE_STANDS_BY"
 
   private val Looks = 20
+
+  private val Takeover = "takeover_"
+  private val IdsOfALeader = 100000
 
   /** One round of a supervisor's questions to silent machines can take one and a half patiences. */
   private val SupervisorsLooks = 3 * Looks
