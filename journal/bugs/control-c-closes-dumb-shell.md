@@ -7,4 +7,8 @@
 **Cause.** JLine's dumb terminal installs no handler for the process's signals, so the JVM began to shut down.
 
 **A fix that was undone.** The shell installed the handler itself. Another independent tester found that Ctrl-C then left an unfinished statement in the reader, so an abandoned `DELETE` ran with the next semicolon.
-That is worse than the bug, which stays open and has no test. Raising the signal through the terminal has not been tried.
+That was worse than the bug.
+
+**Fix.** The shell's handler raises the signal in the terminal. While a line is read, that reaches the reader's own handler, which drops the statement.
+
+**Test.** `CommandsTest.controlCOnADumbTerminalDropsTheUnfinishedStatementAndKeepsTheSession`.

@@ -1,15 +1,18 @@
 package hypercube.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,26 @@ class CommandsTest {
         var ended = shell.end().with(2);
         assertEquals("", ended.out());
         assertTrue(ended.err().contains("not in UTF-8"), ended.err());
+    }
+
+    /** The program {@code script} gives the shell a terminal. A shell above the test may have had SIGINT ignored. */
+    @Test
+    void controlCOnADumbTerminalDropsTheUnfinishedStatementAndKeepsTheSession() throws Exception {
+        String command =
+                "exec env --default-signal=INT TERM=dumb HYPERCUBE_JAVA_OPTIONS=-Duser.home=. '%s' shell --format csv"
+                        .formatted(Terminal.ROOT.resolve("hypercube"));
+        var shell = terminal.startProgram(List.of("script", "-qefc", command, "/dev/null"));
+        try (var keys = new PrintStream(shell.process().getOutputStream(), true, UTF_8)) {
+            shell.await(() -> Files.readString(shell.out()).contains("hypercube> "));
+            keys.println("SELECT 'abandoned' AS a,");
+            shell.await(() -> Files.readString(shell.out()).contains("  > "));
+            keys.print('\003');
+            shell.await(() -> StringUtils.countMatches(Files.readString(shell.out()), "hypercube> ") > 1);
+            keys.println("SELECT 6 * 7 AS answer;");
+            keys.println(".quit");
+            String screen = shell.end().with(0).out();
+            assertTrue(screen.contains("answer\r\n42"), screen);
+        }
     }
 
     @Test

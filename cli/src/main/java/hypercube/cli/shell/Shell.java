@@ -16,6 +16,8 @@ import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
+import org.jline.terminal.impl.DumbTerminal;
+import org.jline.utils.Signals;
 
 /** Reads statements from a person or from a script, and hands them to a {@link ShellInterpreter}. */
 public record Shell(ShellInterpreter interpreter, FailoverSession gateways, ProgressLine progress) {
@@ -67,10 +69,15 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
     public void talk() throws IOException {
         try (var terminal = TerminalBuilder.builder().system(true).build()) {
             terminal.handle(Terminal.Signal.INT, signal -> interpreter.cancel());
+            if (terminal instanceof DumbTerminal) {
+                // It hears of no signal by itself. Raised there, one reaches the reader's handler while a line is
+                // typed.
+                Signals.register("INT", () -> terminal.raise(Terminal.Signal.INT));
+            }
             var names = new NameCompleter(Map.of());
             var reader = LineReaderBuilder.builder()
                     .terminal(terminal)
-                    .parser(new UntilSemicolon())
+                    .parser(new UntilSemicolon(terminal))
                     .completer(names)
                     .variable(LineReader.HISTORY_FILE, HISTORY)
                     .variable(LineReader.HISTORY_IGNORE, "*token*")
@@ -112,7 +119,10 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
 
     /** Makes Enter begin a new line of the same statement, until that has its semicolon. */
     private static final class UntilSemicolon extends DefaultParser {
-        UntilSemicolon() {
+        private final Terminal terminal;
+
+        UntilSemicolon(Terminal terminal) {
+            this.terminal = terminal;
             setEscapeChars(new char[0]);
             setQuoteChars(new char[0]);
         }
@@ -120,6 +130,10 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
         @Override
         public ParsedLine parse(String text, int cursor, ParseContext context) {
             if (context == ParseContext.ACCEPT_LINE && !isWhole(text)) {
+                if (terminal instanceof DumbTerminal) {
+                    // The reader shows no second prompt there.
+                    terminal.writer().append("         > ").flush();
+                }
                 throw new EOFError(-1, cursor, "The statement has no semicolon yet");
             }
             return super.parse(text, cursor, context);
