@@ -52,7 +52,32 @@ Each write has its own, or one that gives up would uncover another's claim. A co
 
 **A listing that outlasts a whole commit** sees one partition before it and another after it. No writer can prevent that: both states are right when they are seen, and a writer could only spoil the first by renaming old files, which would fail every earlier reader.
 A reader can find it out. A write that shows in a listing had all its files in place, and Spark puts the write's id into their names, so a second listing must have no more of them. `load` and `RequireWholeWrites` do that, which doubles the cost of listing Spark's files; it was not timed.
-They refuse and do not list again, since the partitions' types have been inferred by then. Stock Spark, several paths with wildcards, and a catalog's partitioned tables are not reached.
+They refuse and do not list again, since the partitions' types have been inferred by then. Stock Spark is not reached.
+
+## Every reader that runs our code
+
+The second listing first missed six readers. Each has a test in `RepeatedWritesTest`, which publishes an append at a gate inside the listing.
+
+| Reader | Why it was missed | Now |
+|---|---|---|
+| Several paths with wildcards, or one wildcard in SQL | Spark keeps only what they matched | A rule keeps the patterns in an option, and they are matched again |
+| A file source of Spark's second API | It has another kind of relation | It is checked alike |
+| A listing after a refresh | A listing was checked once, by its object | It is known by its first file's status, which a refresh replaces |
+| A load with several paths | Each was checked by itself | They are also checked together, and a client lists all before it uploads any |
+| A catalog's partitioned table | Spark lists a partition when it is first needed, and caches it. No race is needed, only another program's write between two queries | `WholeWritesFileIndex` compares each new listing with an uncached one, and lists again if it has a part. A digest remembers those that passed, so a repeated query still lists nothing |
+| A night's pin of a folder | It is a listing of our own | It is made anew until it passes |
+
+The second listings were not timed. The catalog's table and the pin can list again without refusing, since no type is inferred from them.
+
+## No writer can protect a reader that checks nothing
+
+Let a table have the folder `part=1`, and let an append add rows to it and to a new `part=2`. A stock reader lists the table's folder and finds `part=1`. It pauses, the whole append happens, and it then lists and reads `part=1`.
+
+A second reader begins after the append. It must succeed, and find the new rows in `part=1`. From the pause on, the first reader makes only requests that the second also makes, to the same state, so it gets the same answers and succeeds too. It never looks at `part=2`.
+A reader leaves no trace, so the writer cannot wait for it. Markers, the order of renames and locks all end with the commit, and change nothing here.
+
+The one way out is that the second reader makes other requests, because the append has given `part=1` a new name. But Spark takes a partition's value from that name, other readers name the folder in their paths and catalogs, and a catalog's missing partition reads as empty.
+So that would trade a rare part of an append for wrong answers after every one. This is a limit of plain folders, which Spark's own committer has for the whole length of its commit, and the reason for table formats. The manual states it.
 
 ## Cost
 

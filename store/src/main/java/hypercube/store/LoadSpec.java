@@ -37,15 +37,23 @@ public record LoadSpec(Mode mode, PublishConditions conditions, List<Source> sou
             this(table, path, Optional.empty());
         }
 
-        FileListing list(Configuration hadoop) {
-            FileListing listing = FileListing.of(path, hadoop);
+        /** The listing of each of one table's sources. */
+        static List<FileListing> list(List<Source> sources, Configuration hadoop) {
+            List<FileListing> listings =
+                    FileListing.ofAll(sources.stream().map(Source::path).toList(), hadoop);
+            for (int at = 0; at < sources.size(); at++) {
+                sources.get(at).requireExpected(listings.get(at));
+            }
+            return listings;
+        }
+
+        private void requireExpected(FileListing listing) {
             if (expected.isPresent() && !expected.get().equals(listing.size())) {
                 throw new CodedException(
                         ErrorCode.FILE_NOT_FOUND,
                         "The cluster has %s for %s, where %s were expected. Load it again."
                                 .formatted(listing.size(), path, expected.get()));
             }
-            return listing;
         }
     }
 

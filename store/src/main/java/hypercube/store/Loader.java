@@ -1,7 +1,7 @@
 package hypercube.store;
 
+import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import hypercube.core.error.CodedException;
@@ -95,7 +95,9 @@ record Loader(VersionPublisher publisher) {
     private Map<String, LoadInput> read(SparkSession spark, LoadSpec load) throws IOException {
         Configuration hadoop = spark.sessionState().newHadoopConf();
         Map<String, List<FileListing>> listings = load.sources().stream()
-                .collect(groupingBy(LoadSpec.Source::table, mapping(source -> source.list(hadoop), toList())));
+                .collect(groupingBy(
+                        LoadSpec.Source::table,
+                        collectingAndThen(toList(), sources -> LoadSpec.Source.list(sources, hadoop))));
         Map<String, LoadInput> inputs = new TreeMap<>();
         try (VersionPin latest = publisher.pins().pinLatest().orElse(null)) {
             for (String table : listings.keySet()) {

@@ -36,7 +36,7 @@ public record LoadRequest(List<LoadSourceArgument> sources, LoadSpec.Mode mode, 
                 return new LoadReceipt(earlier, List.of());
             }
         }
-        var located = sources.stream().map(source -> source.locate(gateways)).toList();
+        var located = LoadSourceArgument.locate(sources, gateways);
         try {
             return terms.send(
                     "load",

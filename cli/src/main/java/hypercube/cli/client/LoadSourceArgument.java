@@ -5,6 +5,8 @@ import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.input.FileListing;
 import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 
@@ -32,26 +34,40 @@ public record LoadSourceArgument(String table, String path) {
         return !LocationParser.isUrl(path) && !gateways.seeLocalFiles();
     }
 
-    /** Where the cluster finds the data, after an upload if it needs one. */
-    Located locate(FailoverSession gateways) {
-        String url = LocationParser.isUrl(path) ? path : "file:" + LocationParser.absolute(Path.of(path));
-        if (!needsUpload(gateways)) {
-            return new Located(table, url, path, Optional.empty());
-        }
-        FileListing listing = list(url);
+    /** Where the cluster finds each source's data, after an upload if it needs one. All are listed before any is uploaded. */
+    static List<Located> locate(List<LoadSourceArgument> sources, FailoverSession gateways) {
+        Iterator<FileListing> listings = list(sources.stream()
+                        .filter(source -> source.needsUpload(gateways))
+                        .toList())
+                .iterator();
+        return sources.stream()
+                .map(source -> source.needsUpload(gateways)
+                        ? source.upload(listings.next(), gateways)
+                        : new Located(source.table, source.url(), source.path, Optional.empty()))
+                .toList();
+    }
+
+    private String url() {
+        return LocationParser.isUrl(path) ? path : "file:" + LocationParser.absolute(Path.of(path));
+    }
+
+    private Located upload(FileListing listing, FailoverSession gateways) {
         String copy = gateways.withFailover(gateway -> FileUpload.of(listing, gateway, gateways.progress()));
         listing.requireUnchanged();
         return new Located(table, copy, listing.base().toUri().getPath(), Optional.of(listing.size()));
     }
 
-    private FileListing list(String url) {
+    private static List<FileListing> list(List<LoadSourceArgument> sources) {
+        List<String> urls = sources.stream().map(LoadSourceArgument::url).toList();
         try {
-            return FileListing.of(url, new Configuration());
+            return urls.isEmpty() ? List.of() : FileListing.ofAll(urls, new Configuration());
         } catch (CodedException refusal) {
+            String reason = refusal.reason();
+            for (LoadSourceArgument source : sources) {
+                reason = reason.replace(source.url(), source.path);
+            }
             throw new CodedException(
-                    refusal.code(),
-                    refusal.reason().replace(url, path)
-                            + " (A plain path is on this machine. For one on the cluster, give a URL.)");
+                    refusal.code(), reason + " (A plain path is on this machine. For one on the cluster, give a URL.)");
         }
     }
 }

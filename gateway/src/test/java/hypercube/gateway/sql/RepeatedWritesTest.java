@@ -4,6 +4,7 @@ import static org.apache.spark.sql.RowFactory.create;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.concat_ws;
 import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -13,6 +14,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.input.FileListing;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -20,6 +25,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -41,6 +48,8 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SparkSqlParser;
+import org.apache.spark.sql.execution.command.RunnableCommand;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +82,7 @@ class RepeatedWritesTest {
                 .set("spark.hadoop." + PATIENCE, "10m")
                 .set(GatewaySetting.STORE.key(), store.toString());
         spark = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
+        ServerContext.open(spark.sparkContext(), new AvailableExecutors.Local(1), Optional.empty());
     }
 
     @AfterAll
@@ -241,15 +251,118 @@ class RepeatedWritesTest {
         assertEquals(4, FileListing.of("gated:" + out, hadoop).files().size());
     }
 
+    /** Only one has a wildcard, since Spark would match two on different threads, and either could meet the gate. */
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void soIsThatOfSeveralPaths(String firstSources) {
+        String[] paths = {"gated:" + out + "/part=[12]/*.parquet", "gated:" + out + "/part=0"};
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstSources);
+        try {
+            appendDuringTheNextListing();
+            var refusal = assertThrows(
+                    CodedException.class,
+                    () -> spark.read().option("basePath", "gated:" + out).parquet(paths));
+            assertEquals(ErrorCode.TABLE_CHANGED, refusal.code());
+            assertEquals(
+                    4,
+                    spark.read()
+                            .option("basePath", "gated:" + out)
+                            .parquet(paths)
+                            .count());
+        } finally {
+            spark.conf().unset("spark.sql.sources.useV1SourceList");
+        }
+    }
+
+    @Test
+    void soIsThatOfAWildcardInSql() {
+        String query = "FROM orc.`gated:%s/*`".formatted(out);
+        twoPartitions(0).mode("append").orc(out.toString());
+        GatedFiles.afterListing.set(() -> twoOtherRows().orc(out.toString()));
+        assertEquals(
+                ErrorCode.TABLE_CHANGED,
+                assertThrows(CodedException.class, () -> spark.sql(query)).code());
+        assertEquals(4, spark.sql(query).count());
+    }
+
+    @Test
+    void soIsThatOfARefresh() {
+        twoPartitions(20).mode("append").parquet(out.toString());
+        spark.read().parquet("gated:" + out).createOrReplaceTempView("refreshed");
+        appendDuringTheNextListing();
+        var refusal = assertThrows(CodedException.class, () -> {
+            spark.table("refreshed").queryExecution().analyzed().refresh();
+            spark.table("refreshed").count();
+        });
+        assertEquals(ErrorCode.TABLE_CHANGED, refusal.code());
+        assertEquals(6, spark.table("refreshed").count());
+    }
+
+    @Test
+    void soAreThoseOfALoadsPathsTogether() {
+        var hadoop = spark.sessionState().newHadoopConf();
+        var paths = List.of("gated:" + out + "/part=0", "gated:" + out + "/part=1");
+        twoPartitions(0).mode("append").parquet(out.toString());
+        // The first path is listed twice.
+        GatedFiles.afterListing.set(() -> GatedFiles.afterListing.set(
+                () -> twoPartitions(10).mode("append").parquet(out.toString())));
+        var refusal = assertThrows(CodedException.class, () -> FileListing.ofAll(paths, hadoop));
+        assertTrue(refusal.getMessage().contains(String.join(", ", paths)), refusal::getMessage);
+        assertEquals(2, FileListing.ofAll(paths, hadoop).get(0).files().size());
+    }
+
+    /** The write does not go through this catalog, as that of another program would not. */
+    @Test
+    void aCatalogsTableHasAllOfAWriteAlthoughOnePartitionWasListedBeforeIt() {
+        twoPartitions(0).mode("append").parquet(out.toString());
+        String table = catalogsTable("listed_early");
+        assertEquals(1, spark.table(table).where("part = 0").count());
+        twoPartitions(10).mode("append").parquet(out.toString());
+        assertEquals(4, spark.table(table).count());
+    }
+
+    @Test
+    void aNightPinsAllOfAWriteThatOvertakesItsListing(@TempDir File results) throws IOException {
+        twoPartitions(0).mode("append").parquet(out.toString());
+        String table = catalogsTable("pinned_late");
+        inCatalog("ALTER TABLE %s ADD PARTITION (part = 2)".formatted(table));
+        Files.delete(new File(out, "part=2").toPath());
+        assertEquals(2, spark.table(table).count());
+        GatedFiles.afterListing.set(() -> twoOtherRows().parquet(out.toString()));
+        var night = Map.of("queries", Json.write(Map.of("q", "SELECT id FROM " + table)), "out", results + "/night");
+        SessionFactory.call(spark, "CALL night(:queries, :out)", night);
+        assertNull(GatedFiles.afterListing.get());
+        assertEquals(4, spark.read().parquet(results + "/night/q").count());
+    }
+
+    private String catalogsTable(String name) {
+        String table = "spark_catalog.default." + name;
+        inCatalog("CREATE TABLE %s (id BIGINT, part INT) USING parquet PARTITIONED BY (part) LOCATION 'gated:%s'"
+                .formatted(table, out));
+        inCatalog("ALTER TABLE %s RECOVER PARTITIONS".formatted(table));
+        return table;
+    }
+
+    /** A gateway refuses these as statements, since its catalog is only in memory. */
+    private static void inCatalog(String sql) {
+        var state = spark.sessionState();
+        spark.withActive(() -> ((RunnableCommand)
+                        state.analyzer().execute(assertDoesNotThrow(() -> new SparkSqlParser().parsePlan(sql))))
+                .run(spark));
+    }
+
     /** The append goes to a partition that is yet to be listed, and to a new one. */
     private void appendDuringTheNextListing() {
         twoPartitions(0).mode("append").parquet(out.toString());
-        GatedFiles.afterListing.set(() -> spark.range(10, 12)
+        GatedFiles.afterListing.set(() -> twoOtherRows().parquet(out.toString()));
+    }
+
+    private static DataFrameWriter<Row> twoOtherRows() {
+        return spark.range(10, 12)
                 .withColumn("part", col("id").minus(9))
                 .write()
                 .mode("append")
-                .partitionBy("part")
-                .parquet(out.toString()));
+                .partitionBy("part");
     }
 
     @Test

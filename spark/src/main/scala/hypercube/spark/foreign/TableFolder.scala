@@ -5,6 +5,8 @@ import java.io.FileNotFoundException
 import scala.jdk.CollectionConverters._
 
 import com.fasterxml.jackson.databind.node.ObjectNode
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.files.PartlyListedWrites
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
@@ -18,14 +20,26 @@ private final class TableFolder(val path: Path, options: Map[String, String], se
 
   def holds(file: Path): Boolean = TableFolder.around(file.getParent) == path
 
-  /** The files that it has now. They are listed once, and only if they are asked for. */
-  lazy val present: Map[Path, FileStamp] = {
+  /** The files that it has now. They are found once, and only if they are asked for. */
+  lazy val present: Map[Path, FileStamp] = withWholeWrites {
     val children =
       try path.getFileSystem(settings).listStatus(path).toSeq
       catch { case _: FileNotFoundException => Seq.empty[FileStatus] }
     val (files, folders) = children.filterNot(child => TableFolder.isHidden(child.getPath)).partition(_.isFile)
     val partitions = folders.map(_.getPath).filter(TableFolder.isPartition)
     FileStamp.of((files ++ allBelow(partitions)).filter(file => file.getLen > 0 && holds(file.getPath)))
+  }
+
+  /** A listing that a write has overtaken is made anew, since a night would keep a part of that write for good. */
+  private def withWholeWrites(listing: => Map[Path, FileStamp]): Map[Path, FileStamp] = {
+    def paths(files: Map[Path, FileStamp]) = files.keys.map(_.toString).asJavaCollection
+    Iterator
+      .fill(TableFolder.MostListings)(listing)
+      .find(files => PartlyListedWrites.missingFile(paths(files), () => paths(listing)).isEmpty)
+      .getOrElse(
+        throw new CodedException(
+          ErrorCode.TABLE_CHANGED,
+          s"A write to $path was published each time that it was listed. Run the query again."))
   }
 
   private def allBelow(folders: Seq[Path]): Seq[FileStatus] =
@@ -37,7 +51,8 @@ private final class TableFolder(val path: Path, options: Map[String, String], se
 
   /** The same for a recursive lookup, with the files of all subfolders. */
   def tree(pins: StoredPins): Map[Path, FileStamp] =
-    filesIn(pins.first(s"Tree $identity")(stateOf(FileStamp.of(allBelow(Seq(path)).filter(_.getLen > 0)))))
+    filesIn(
+      pins.first(s"Tree $identity")(stateOf(withWholeWrites(FileStamp.of(allBelow(Seq(path)).filter(_.getLen > 0))))))
 
   private def filesIn(state: ObjectNode): Map[Path, FileStamp] =
     state
@@ -62,6 +77,7 @@ private final class TableFolder(val path: Path, options: Map[String, String], se
 }
 
 private object TableFolder {
+  private val MostListings = 5
 
   /** The folder of the table that this one is, or is a partition of. */
   def around(folder: Path): Path = if (isPartition(folder)) around(folder.getParent) else new Path(folder.toString)

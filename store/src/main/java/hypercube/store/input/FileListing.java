@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOFunction;
@@ -72,6 +73,21 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         }
     }
 
+    /** One for each of a table's paths. They are refused together if a write was published between two of them. */
+    public static List<FileListing> ofAll(List<String> locations, Configuration hadoop) {
+        Supplier<List<FileListing>> lister =
+                () -> locations.stream().map(location -> of(location, hadoop)).toList();
+        List<FileListing> listings = lister.get();
+        try {
+            if (listings.size() > 1) {
+                requireWhole(pathsIn(listings), () -> pathsIn(lister.get()), String.join(", ", locations));
+            }
+            return listings;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     public Size size() {
         return new Size(
                 files.size(), files.stream().mapToLong(FileStatus::getLen).sum());
@@ -114,14 +130,22 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
 
     private static FileListing listWholeWrites(String location, FileSystem system, Path path) throws IOException {
         FileListing listing = list(location, system, path);
-        Optional<String> missing = PartlyListedWrites.missingFile(
-                listing.paths(), () -> list(location, system, path).paths());
+        requireWhole(listing.paths(), () -> list(location, system, path).paths(), location);
+        return listing;
+    }
+
+    private static void requireWhole(List<String> listed, PartlyListedWrites.Lister again, String location)
+            throws IOException {
+        Optional<String> missing = PartlyListedWrites.missingFile(listed, again);
         if (missing.isPresent()) {
             throw new CodedException(
                     ErrorCode.TABLE_CHANGED,
                     "A write published %s while %s was listed. Load it again.".formatted(missing.get(), location));
         }
-        return listing;
+    }
+
+    private static List<String> pathsIn(List<FileListing> listings) {
+        return listings.stream().flatMap(listing -> listing.paths().stream()).toList();
     }
 
     private List<String> paths() {
