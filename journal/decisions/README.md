@@ -16,6 +16,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
 - [The journals confirm the NameNode's lead for every call](confirming-the-lead.md)
+- [A first line that is a valid header is taken for one, and named](csv-header-by-form.md)
 - [A line that is a valid payment is saved](csv-summary-rows.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
 - [Bounds from the layout's degrees](degree-bounds.md)

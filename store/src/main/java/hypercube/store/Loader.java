@@ -101,12 +101,19 @@ record Loader(VersionPublisher publisher) {
         Map<String, LoadInput> inputs = new TreeMap<>();
         try (VersionPin latest = publisher.pins().pinLatest().orElse(null)) {
             for (String table : listings.keySet()) {
-                Optional<SnapshotContents> old = appendedTo(
-                        load,
-                        table,
-                        latest == null ? Map.of() : latest.version().tables());
+                Map<String, Snapshot> tables =
+                        latest == null ? Map.of() : latest.version().tables();
+                Optional<SnapshotContents> old = appendedTo(load, table, tables);
                 Optional<InputSchema> columns = old.map(contents -> columnsOf(load, table, contents));
-                inputs.put(table, LoadInput.read(spark, listings.get(table), columns, stored(old), load.csv()));
+                inputs.put(
+                        table,
+                        LoadInput.read(
+                                spark,
+                                listings.get(table),
+                                columns,
+                                () -> namesIn(tables.get(table)),
+                                stored(old),
+                                load.csv()));
             }
         }
         for (String column : load.csv().types().fieldNames()) {
@@ -117,6 +124,17 @@ record Loader(VersionPublisher publisher) {
             }
         }
         return inputs;
+    }
+
+    /** None if there is no such table or it cannot be read, since a load is how a damaged table is replaced. */
+    private List<String> namesIn(Snapshot table) {
+        try {
+            return table == null
+                    ? List.of()
+                    : List.of(publisher.snapshots().read(table).schema().fieldNames());
+        } catch (IOException | CodedException damaged) {
+            return List.of();
+        }
     }
 
     private StoredColumns stored(Optional<SnapshotContents> table) {

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.error.CodedException;
 import hypercube.store.input.CsvOptions;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -471,14 +470,30 @@ class CsvExactRowsTest {
                 2, load(REPLACE, Map.of("columns", "a,b", "header", "1"), lines).rows());
     }
 
+    /** Each file is also, byte for byte, one with a header. */
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
-            ben,unknown~ada,3.25 ! [ada,3.25] [ben,unknown]
-            user,owner~ada,ben   ! [ada,ben] [user,owner]
+            ben,unknown~ada,3.25  ! [ada,3.25] ! [ada,3.25] [ben,unknown]
+            user,owner~ada,ben    ! [ada,ben]  ! [ada,ben] [user,owner]
+            AB12,CD34~1,2         ! [1,2]      ! [1,2] [AB12,CD34]
+            account,rome~A17,oslo ! [A17,oslo] ! [A17,oslo] [account,rome]
             """)
-    @KnownIssue(name = "csv-row-like-a-header", failsWith = MISREAD)
-    void aFirstRowWithTheFormOfAHeaderIsKept(String lines, String rows) {
-        assertExactOrRefused(rows, lines);
+    void aFirstRowWithAHeadersVeryFormIsNamedAndTheOptionKeepsIt(String lines, String belowIt, String all) {
+        String first = lines.split("~")[0];
+        assertEquals(
+                List.of("The header is line 1, '%s'. If that is a row, load again with --header 0.".formatted(first)),
+                load(REPLACE, Map.of(), lines, first).notes());
+        assertEquals(belowIt, rows());
+        load(REPLACE, Map.of("header", "0", "types", "_c1 STRING"), lines);
+        assertEquals(all, rows());
+    }
+
+    @Test
+    void theColumnsOfTheTableThatIsReplacedProveUnusualNames() {
+        load(REPLACE, Map.of("header", "1"), "fruit,taste~fig,sweet");
+        assertEquals(List.of(), load(REPLACE, Map.of(), "Taste,fruit~sour,lime").notes());
+        assertEquals("[sour,lime]", rows());
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of(), "fruit,ripe~fig,yes"));
     }
 
     @ParameterizedTest

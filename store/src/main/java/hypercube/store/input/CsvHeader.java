@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * The names of a CSV file's columns, and where its rows begin.
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
  */
 record CsvHeader(long firstLine, long lastLine, int width, List<String> written, List<String> names)
         implements Serializable {
+    /** Begins the note on a header that only its form has shown to be one. It is the same for all files that have that line. */
+    static final String NOTE = "The header is line ";
+
     /** For a file without any text. */
     static CsvHeader given(List<String> names) {
         return new CsvHeader(0, 0, names.size(), List.of(), names);
@@ -68,6 +72,10 @@ record CsvHeader(long firstLine, long lastLine, int width, List<String> written,
         if (top != sample.lines().get(0) || (file.options().header().isPresent() && place.first() > 1)) {
             notes.accept("%s: the header is on line %d, and the text above it was left out."
                     .formatted(file.name(), place.first()));
+        } else if (file.options().header().isEmpty() && !new CsvNameEvidence(file.options(), knownNames).isKnown(top)) {
+            notes.accept(NOTE
+                    + "%d, '%s'. If that is a row, load again with --header 0."
+                            .formatted(place.first(), StringUtils.abbreviate(String.join(",", top.filled()), 40)));
         }
         if (place.last() > top.lastLine()) {
             notes.accept("%s: left out all from the names to line %d.".formatted(file.name(), place.last()));

@@ -30,6 +30,7 @@ record CsvInput(Dataset<Row> rows, long surveyedRows) {
             SparkSession spark,
             List<FileListing> listings,
             Optional<InputSchema> table,
+            List<String> replacedNames,
             StoredColumns stored,
             CsvOptions options,
             Configuration conf,
@@ -44,7 +45,9 @@ record CsvInput(Dataset<Row> rows, long surveyedRows) {
                                 folderColumns(listing, file, table),
                                 options)))
                 .toList();
-        List<CsvTask> tasks = tasksOf(context, files, CsvLoadPlan.knownNames(table, options), hadoop, notes);
+        Set<String> knownNames = new HashSet<>(CsvLoadPlan.knownNames(table, options));
+        replacedNames.forEach(name -> knownNames.add(InputSchema.key(name)));
+        List<CsvTask> tasks = tasksOf(context, files, knownNames, hadoop, notes);
         if (tasks.isEmpty()) {
             throw files.get(0)
                     .malformed(1, "the file is empty, and no other file shows the columns. Name them with --columns");

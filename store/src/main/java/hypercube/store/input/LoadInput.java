@@ -2,11 +2,13 @@ package hypercube.store.input;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -45,11 +47,15 @@ public final class LoadInput {
         this.parquet = parquet;
     }
 
-    /** @param table the columns that the files must have, for an append */
+    /**
+     * @param table the columns that the files must have, for an append
+     * @param replacedNames those of the columns that the table has so far, which show a CSV file's line to be its header
+     */
     public static LoadInput read(
             SparkSession spark,
             List<FileListing> listings,
             Optional<InputSchema> table,
+            Supplier<List<String>> replacedNames,
             StoredColumns stored,
             CsvOptions options) {
         CollectionAccumulator<String> notes = spark.sparkContext().collectionAccumulator();
@@ -57,7 +63,15 @@ public final class LoadInput {
         List<ParquetInput> parquet =
                 areCsv(listings) ? List.of() : readParquet(spark, listings, table, options, hadoop);
         Optional<CsvInput> csv = parquet.isEmpty()
-                ? Optional.of(CsvInput.read(spark, listings, table, stored, options, hadoop, notes))
+                ? Optional.of(CsvInput.read(
+                        spark,
+                        listings,
+                        table,
+                        table.isEmpty() ? replacedNames.get() : List.of(),
+                        stored,
+                        options,
+                        hadoop,
+                        notes))
                 : Optional.empty();
         List<Dataset<Row>> parts = csv.map(input -> List.of(input.rows()))
                 .orElseGet(() -> parquet.stream().map(ParquetInput::rows).toList());
@@ -96,7 +110,11 @@ public final class LoadInput {
 
     /** What the user should know about how the files were read. It is complete once the rows are written. */
     public List<String> notes() {
-        List<String> all = notes.value().stream().distinct().sorted().toList();
+        List<String> all = notes.value().stream()
+                .distinct()
+                .sorted(Comparator.comparing((String note) -> !note.startsWith(CsvHeader.NOTE))
+                        .thenComparing(note -> note))
+                .toList();
         return all.size() <= MOST_NOTES
                 ? all
                 : Stream.concat(
