@@ -148,6 +148,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Some errors in a group that a join drops were not left to Spark](errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](estimate-told-to-nobody.md)
 - [A join over EXCEPT ALL was told a bound of 10^15](except-all-has-no-bound.md)
+- [A new executor could be taken for a lost one](executor-taken-for-its-predecessor.md)
 - [EXPLAIN ANALYZE with a parameter was a syntax error](explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](explain-carries-out-statement.md)
 - [`explain` left out the blocks that run as probes](explain-omits-probed-blocks.md)
@@ -216,6 +217,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A large join waited for ever for its own query's EXISTS or LIMIT](join-waits-for-own-limit.md)
 - [JDBC could not read `SELECT a.id, b.id`](jvm-client-refuses-repeated-names.md)
 - [A worker that lost a kept cell's file failed the query](kept-cell-unreadable.md)
+- [A kept DataFrame used a replaced function's old value](kept-plan-has-old-function.md)
 - [A table that a layout kept was merged a second time](kept-table-is-merged-again.md)
 - [A join whose key read two earlier tables became a Cartesian product](key-from-two-tables.md)
 - [A killed night went on saying that it ran](killed-night-says-running.md)
@@ -407,6 +409,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A sample of a join, or any other choice over one, differed between its readers](sample-of-a-join-read-twice.md)
 - [A quarantined backup was refused although its key was saved](saved-backup-is-refused.md)
 - [A repeat of saved work was reported as failed](saved-repeat-is-refused.md)
+- [Saved shards could name a key of an analyst's table, and wait for a disk for ever](saved-shards-name-private-key.md)
 - [A secure node's scratch folder was open to the machine's other users](scratch-open-to-other-users.md)
 - [The second copy of a shuffle's stored input was in no estimate](second-copy-outside-estimate.md)
 - [A distinct count of sessions depended on the aggregate before it](session-counts-depend-on-order.md)
