@@ -86,6 +86,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The work that was set aside](set-aside.md). **Superseded** by [One scheduler](one-scheduler.md)
 - [Stored functions, expanded in place](stored-functions.md)
 - [A sweep is one lateral join](sweeps.md)
+- [Shaping the manual](shaping-the-manual.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
 - [Cells that do not fit](sifting.md)
