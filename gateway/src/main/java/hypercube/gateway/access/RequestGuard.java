@@ -56,6 +56,9 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     /** Values and their types, except user-defined types, which name a class. */
     private static final Pattern VALUE = Pattern.compile("Expression\\.Literal(\\.\\w+)?|DataType(\\.(?!UDT)\\w+)?");
 
+    /** A builder's enableHiveSupport() sends this, and dbt always calls that. It is static, so Spark only warns of it. */
+    private static final String HIVE_SUPPORT = "spark.sql.catalogImplementation";
+
     private static final Set<String> FORMATS = Set.of("parquet", "csv", "json");
     private static final Set<String> FILE_OPTIONS = Set.of("header", "sep", "inferschema");
 
@@ -97,8 +100,8 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     }
 
     private void checkSettings(ConfigRequest.Operation config) {
-        config.getSet()
-                .getPairsList()
+        config.getSet().getPairsList().stream()
+                .filter(pair -> !(config.getSet().getSilent() && pair.getKey().equals(HIVE_SUPPORT)))
                 .forEach(pair -> SessionSettingsGuard.checkSet(user, pair.getKey(), pair.getValue()));
         config.getUnset().getKeysList().forEach(key -> SessionSettingsGuard.checkUnset(user, key));
         config.getGet().getKeysList().forEach(key -> SessionSettingsGuard.checkRead(user, key));

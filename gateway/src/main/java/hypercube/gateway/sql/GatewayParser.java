@@ -209,6 +209,10 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         Optional<SinceClause> since = SinceClause.in(sql);
         LogicalPlan parsed = QualifiedTableFunctions.parse(
                 withVariables(since.map(SinceClause::query).orElseGet(() -> SetComments.removeFrom(sql))), parser);
+        Optional<Procedure> listing = ExtendedTableListing.of(session, parsed);
+        if (listing.isPresent() && since.isEmpty()) {
+            return callOf(listing.get());
+        }
         Optional<ChangeStatement> change = ChangeStatement.of(session, sql, parsed);
         PlanningGuard.checkStatement(
                 checked(parsed, change.isPresent() ? StatementGuard::checkChange : StatementGuard::check));
