@@ -68,13 +68,15 @@ def python_with_tools() -> Path:
 def python_with(requirements: Path) -> Path:
     environment = ROOT / "target" / "venvs" / relative(requirements.parent).replace("/", "-")
     python, installed = environment / "bin" / "python", environment / "requirements.txt"
-    wanted = requirements.read_text() + CONSTRAINTS.read_text()
+    beside = requirements.with_name(CONSTRAINTS.name)
+    constraints = beside if beside.exists() else CONSTRAINTS
+    wanted = requirements.read_text() + constraints.read_text()
     environment.mkdir(parents=True, exist_ok=True)
     with open(environment / "install.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not installed.exists() or installed.read_text() != wanted:
             subprocess.run([sys.executable, "-m", "venv", environment], check=True)
             install = ("-m", "pip", "install", "--quiet", "--disable-pip-version-check")
-            subprocess.run([python, *install, "pytest", "-r", requirements, "-c", CONSTRAINTS], check=True)
+            subprocess.run([python, *install, "pytest", "-r", requirements, "-c", constraints], check=True)
             installed.write_text(wanted)
     return python

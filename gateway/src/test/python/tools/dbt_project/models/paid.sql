@@ -1,0 +1,2 @@
+{{ config(materialized='view') }}
+select src, dst from {{ source('bank', 'edges') }} where src < {{ var('payers') }}

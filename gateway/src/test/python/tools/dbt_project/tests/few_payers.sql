@@ -1,0 +1,1 @@
+select * from {{ ref('merged') }} where src >= {{ var('allowed') }}

@@ -1,0 +1,125 @@
+"""One session at a gateway. It sends each statement once, and gives its whole answer or a coded error."""
+
+import atexit
+import contextlib
+import re
+import threading
+import uuid
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+import grpc
+import pyarrow
+from pyspark.sql.connect import proto
+from pyspark.sql.connect.client import SparkConnectClient
+from pyspark.sql.connect.client.retries import DefaultPolicy
+from pyspark.sql.pandas.types import from_arrow_schema
+
+from hypercube.dbapi import statements
+from hypercube.dbapi.address import CODE_HEADER, GatewayChannel
+from hypercube.dbapi.errors import Error, OperationalError, coded
+from hypercube.dbapi.result import Result
+
+# A broken connection is taken up again for about 10 s. PySpark would try for ten minutes.
+RECONNECTION = DefaultPolicy(max_retries=8, initial_backoff=50, backoff_multiplier=2, max_backoff=3000, jitter=100)
+CANCEL_INTERVAL_SECONDS = 0.2
+
+
+@dataclass(frozen=True)
+class Execution:
+    """One run of a statement, which another thread may cancel."""
+
+    tag: str = field(default_factory=lambda: uuid.uuid4().hex)
+    ended: threading.Event = field(default_factory=threading.Event)
+
+
+class Session:
+    def __init__(self, channel: GatewayChannel) -> None:
+        """Makes a first request, so that all later ones name the server's session, and fail at any other gateway."""
+        self._client = _Client(channel)
+        self._client.set_retry_policies([])
+        try:
+            self._command(proto.Relation(sql=proto.SQL(query="CALL whoami()")))
+        except Exception as failure:
+            self._client.close()
+            raise _error_of(failure, may_change=False) from None
+        self._client.set_retry_policies([RECONNECTION])
+
+    def run(self, statement: proto.Relation, execution: Execution) -> Result:
+        may_change = not statements.only_reads(statement.sql.query)
+        self._client.add_tag(execution.tag)
+        try:
+            answer = statement if statements.is_query(statement.sql.query) else self._command(statement)
+            if answer.HasField("local_relation"):
+                table = pyarrow.ipc.open_stream(answer.local_relation.data).read_all()
+                return Result(table, from_arrow_schema(table.schema, prefer_timestamp_ntz=True), is_command=True)
+            may_change = False
+            table, schema, _ = self._client.to_table(proto.Plan(root=answer), {})
+            return Result(table, schema, is_command=False)
+        except Exception as failure:
+            raise _error_of(failure, may_change) from None
+        finally:
+            self._client.remove_tag(execution.tag)
+
+    def cancel(self, execution: Execution) -> None:
+        """Asks until the statement has ended, since the first request may reach the gateway before it."""
+        with contextlib.suppress(grpc.RpcError):  # The statement then fails too, and says why.
+            while not execution.ended.is_set():
+                self._client.interrupt_tag(execution.tag)
+                execution.ended.wait(CANCEL_INTERVAL_SECONDS)
+
+    def close(self) -> None:
+        """A gateway that cannot be told ends the session by itself later."""
+        self._client.set_retry_policies([])
+        with contextlib.suppress(Exception):
+            self._client.release_session()
+        self._client.close()
+
+    def _command(self, statement: proto.Relation) -> proto.Relation:
+        """Spark carries a command out and answers with its rows. A query it only checks, and hands back."""
+        _, answers, _ = self._client.execute_command(proto.Command(sql_command=proto.SqlCommand(input=statement)))
+        return answers["sql_command_result"]
+
+
+class _Client(SparkConnectClient):
+    def __init__(self, channel: GatewayChannel) -> None:
+        super().__init__(channel)
+        atexit.unregister(self._cleanup_ml_cache)  # It would keep every closed connection in memory.
+
+    def close(self) -> None:
+        """PySpark would also stop the threads by which all of this process's connections release their results."""
+        self._channel.close()
+        self._closed = True
+
+    def _handle_rpc_error(self, rpc_error: grpc.RpcError) -> NoReturn:
+        """PySpark would log the failure, and drop the trailer that has its code."""
+        raise rpc_error
+
+
+def _error_of(failure: Exception, may_change: bool) -> Error:
+    code, reason, is_from_statement = _code_and_reason(failure)
+    is_disconnected = code in ("GATEWAY_UNAVAILABLE", "BAD_CREDENTIALS", "OUTCOME_UNKNOWN")
+    # A refusal of the call may be one of a second call, which only asked for the answer again.
+    is_certain = (
+        code not in ("GATEWAY_UNAVAILABLE", "CANCELLED") if is_from_statement else code in ("FORBIDDEN", "BAD_SQL")
+    )
+    if may_change and not is_certain and code != "OUTCOME_UNKNOWN":
+        advice = "The statement may have taken effect, so look at CALL versions() before you send it again."
+        return OperationalError("OUTCOME_UNKNOWN", f"{advice} It ended with {code}: {reason}", is_disconnected)
+    return coded(code, reason, is_disconnected)
+
+
+def _code_and_reason(failure: Exception) -> tuple[str, str, bool]:
+    """Also tells whether the statement itself has failed, as opposed to the call that carried it."""
+    if not isinstance(failure, grpc.RpcError):
+        return "GATEWAY_UNAVAILABLE", f"The gateway's answer is lost or incomplete: {failure!r}", False
+    reason = failure.details() or ""
+    if code := dict(failure.trailing_metadata() or ()).get(CODE_HEADER):
+        return code, reason, True
+    if refusal := re.fullmatch(r"\[([A-Z_]+)\] (.*)", reason, re.DOTALL):
+        return refusal[1], refusal[2], False
+    if failure.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
+        return "FAILED", reason, False
+    if "CERTIFICATE_VERIFY_FAILED" in reason:
+        return "BAD_CREDENTIALS", f"The gateway's certificate is not trusted, so give it as ?ca=FILE: {reason}", False
+    return "GATEWAY_UNAVAILABLE", f"The gateway does not answer: {reason}", False
