@@ -65,6 +65,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [One version for a request, and for a session that moves](one-version-per-request.md)
 - [Ordering the passes](ordering-the-passes.md)
 - [Placement that is ours](placement.md)
+- [A DB-API driver, a SQLAlchemy dialect, and dbt](python-tools.md)
 - [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
 - [Racks](racks.md)
 - [A lost or slow machine costs its own shards](recovery-by-shard.md)
