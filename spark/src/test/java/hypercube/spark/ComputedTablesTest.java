@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
+import hypercube.spark.fuzz.Snapshots;
 import hypercube.spark.runtime.DriverRuntime;
 import java.nio.file.Path;
 import java.util.Map;
@@ -98,6 +99,23 @@ class ComputedTablesTest {
                         + " JOIN hops a ON a.src = s.account JOIN hops b ON b.src = a.dst");
         var blocks = outcome.report().blocks();
         assertTrue(blocks.get(blocks.size() - 1).rows() <= 300, outcome.report().estimate()::text);
+    }
+
+    /** The stored branch has no copy by day or currency, so such copies of the other would only displace the ring's keys. */
+    @Test
+    void aUnionsBranchIsCopiedOnlyByKeysThatTheOtherBranchesHave() {
+        Snapshots.hold(spark.sql("SELECT CAST(id AS INT) AS day FROM range(7)"), 1)
+                .createOrReplaceTempView("days");
+        Snapshots.hold(spark.sql("SELECT CAST(id AS INT) AS currency FROM range(2)"), 1)
+                .createOrReplaceTempView("currencies");
+        var outcome = withTables(1, """
+            WITH early AS (SELECT id, src, dst, day, currency FROM hops ORDER BY id LIMIT 3000),
+              known AS (
+                SELECT h.* FROM (SELECT * FROM early UNION ALL SELECT id, src, dst, day, currency FROM hops WHERE id >= 3000) h
+                JOIN days d ON d.day = h.day JOIN currencies c ON c.currency = h.currency)
+            SELECT a.id, b.id AS next FROM known a JOIN known b ON b.src = a.dst AND b.id < a.id AND b.day > a.day
+            JOIN known c ON c.src = b.dst""");
+        assertTrue(outcome.report().shuffledRows() < Hops.ROWS, outcome.report().estimate()::text);
     }
 
     @Test

@@ -77,12 +77,18 @@ private[spark] object LayoutDesigner {
   def temporaryCopies(query: ScanGraph, layout: LayoutDefinition): Seq[TableCopies] = {
     def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
     def laidOutKeys(hop: TableHop) = layout.indexOf(tableOf(hop)).toSeq.flatMap(layout.tables(_).copies.keys)
+    def keysBy(variables: Seq[Int])(hop: TableHop) =
+      if (!tableOf(hop).isComputed) laidOutKeys(hop)
+      else Seq(variables.flatMap(hop.variables.map(_.swap).get)).filter(_.size == variables.size).map(TableKey)
+    // A union meets others only by a key that all its branches have. As a lookup's target, each branch counts by itself.
+    val sides = query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets.flatMap(_.tableHops))
     val meetingLayout = for {
-      hops <- meetingsOf(query)
+      (hops, meeting) <- meetingsOf(query).zip(sides)
       variables <- hops.flatMap(_.ends(laidOutKeys).keys).distinct
-      hop <- hops.flatMap(_.tableHops) if tableOf(hop).isComputed
-      columns = variables.flatMap(hop.variables.map(_.swap).get) if columns.size == variables.size
-    } yield tableOf(hop) -> TableKey(columns)
+      side <- meeting if side.ends(keysBy(variables)).contains(variables)
+      hop <- side.tableHops if tableOf(hop).isComputed
+      key <- keysBy(variables)(hop)
+    } yield tableOf(hop) -> key
     val meetingOthers = keysOf(query).filter(use => use.table.isComputed && use.meetsComputed)
     val measures = measuresOf(query).groupMap(_._1)(_._2)
     val keys = (meetingLayout ++ meetingOthers.map(use => use.table -> use.key)).groupMap(_._1)(_._2)
