@@ -244,9 +244,10 @@ private[spark] final class QueryReducer(
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
     // groupings below it would then have to be reduced again, each by itself.
     val blocks = opened.collect { case open: OpenBlock => open }
-    val mayFold = !reduced.hasJoinedHops && !costsLessThanTheFiles(planner, run.result, cluster) && reduced.plan.exists(
-      _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
-      blocks.forall(_.children.forall(OpenedPlan.onlyScans))
+    val mayFold =
+      !reduced.hasJoinedHops && !costsLessThanTheFiles(blocks, planner, run.result, cluster) && reduced.plan.exists(
+        _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
+        blocks.forall(_.children.forall(OpenedPlan.onlyScans))
     // A covered reduction has counted only the rows that its cover had left.
     def filteredRows = covers
       .filter(_ => covering.isDefined)
@@ -269,18 +270,27 @@ private[spark] final class QueryReducer(
   }
 
   /**
-   * A fold reads each table's files once, and copies its rows once for all their uses. The more executors there are, the
-   * more copies a grid makes of a row, and the less the reading counts beside them.
+   * A fold reads the files of each of a block's sources once, and copies their rows once for all their uses. Uses that are
+   * not of one source, such as unions with different filters, each read their own. The more executors there are, the more
+   * copies a grid makes of a row, and the less the reading counts beside them.
    */
   private def costsLessThanTheFiles(
+      blocks: Seq[OpenBlock],
       planner: ReductionPlanner,
       result: ReductionResult,
       cluster: ClusterModel): Boolean = {
-    val byTable =
-      planner.atoms.map(_.read.table).zip(result.atoms.asScala).groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
+    val sourceOfScan = (for {
+      (block, number) <- blocks.zipWithIndex
+      (input, atom) <- block.children.zip(block.cube.block.query.atoms.asScala)
+      scan <- OpenedPlan.scansOf(input)
+    } yield scan.number -> (number, atom.source)).toMap
+    val readings = planner.atoms
+      .map(atom => atom.read.table -> sourceOfScan.get(atom.scan))
+      .zip(result.atoms.asScala)
+      .groupMapReduce(_._1)(_._2.filteredRows)(_ max _)
     val withStrings = planner.wideColumns.keySet.map(planner.atoms(_).read.table)
     val copies = math.cbrt(cluster.executors.toDouble)
-    result.rows < byTable.map { case (table, rows) =>
+    result.rows < readings.iterator.map { case ((table, _), rows) =>
       val reading = if (withStrings(table)) QueryReducer.WorthReadingStrings else QueryReducer.WorthReadingSurvivors
       reading * table.rows / copies + rows
     }.sum
