@@ -48,7 +48,7 @@ final class ComponentPlanner {
 
     private int passes;
     private double visitedRows;
-    private boolean isRevising = true;
+    private boolean isRevising;
     private long rowsWhenSeeded = Long.MAX_VALUE;
 
     /** What has been decided on, and may still need preparations: some revisions, or else a link to seed. */
@@ -66,6 +66,9 @@ final class ComponentPlanner {
         var graph = new HopGraph(plan, component);
         this.selector = new RevisionSelector(plan, component, graph, counts, costs);
         this.forecast = new PathForecast(graph, counts);
+        // Witnesses are left without a lookup to serve where the layout lacks its target's key.
+        this.isRevising =
+                plan.limits().coversOthers() || component.atoms().stream().anyMatch(plan::usesSurvivors);
     }
 
     static int mostPasses(Component component) {

@@ -64,6 +64,28 @@ class SemiJoinReducerTest {
         coversKeepEveryRow(0, 4, LayeredPlans::draw);
     }
 
+    @Test
+    void witnessesThatServeNoLookupAreOnlySampled() {
+        for (long seed = 0; seed < 5; seed++) {
+            var random = random(seed);
+            var layout = RandomLayout.draw(random);
+            var drawn = new RandomPlans(random, layout).draw();
+            var witnesses = drawn.atoms().stream()
+                    .map(atom -> new ReductionPlan.Relation(
+                            atom.table(),
+                            atom.tableRows(),
+                            atom.ranges(),
+                            atom.predicates(),
+                            ReductionPlan.Relation.NEVER_READ))
+                    .toList();
+            var limits = new ReductionPlan.Limits(0, 0, Long.MAX_VALUE, false);
+            var plan = new ReductionPlan(witnesses, drawn.links(), List.of(), drawn.bounds(), null, limits);
+            try (var members = members(layout, random)) {
+                assertEquals(1, members.reduce(plan).await().result().passes());
+            }
+        }
+    }
+
     /** The batch has only looser queries, which lack some of the filters and bounds. */
     @Test
     void aQueryBorrowsTheCoverOfALooserFormAndNeverOfAStricterOne() {
