@@ -118,3 +118,4 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Wide jobs: launching a job without Spark's scheduler](wide-jobs.md)
 - [Shuffles in lanes, and a grid's computed inputs](shuffles-in-lanes.md)
 - [What a query costs the gateway, and what grows with the cluster](the-gateways-load.md)
+- [The gateways' CPU time in a cold night](the-gateways-cpu.md)

@@ -58,7 +58,7 @@ Three more came after those runs or cannot show in them, and **none has been tim
 | A layout in the cache like any other | No. It could push a standing layout out. It is kept apart, and freed after each round |
 | Tables of a real size | No. Each executor gets 60,000 rows, which is one file and one shard. That compiles Spark's code, and not all hot loops |
 
-A standby only plans, since it has no executors. The test suite turns the warm-up off, but for [one short fault run](../checks/warm-up-damage-and-pauses.md). It has run on 3 and 4 local machines, with and without security, and on no large cluster.
+A standby only plans, since it has no executors, and [waits for its machine to be idle](the-gateways-cpu.md#the-standby). The test suite turns the warm-up off, but for [one short fault run](../checks/warm-up-damage-and-pauses.md). It has run on 3 and 4 local machines, with and without security, and on no large cluster.
 
 ## Damage and ranges
 
