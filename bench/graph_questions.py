@@ -4,6 +4,7 @@ Each is asked in one open shell, first to warm up. DuckDB has the table in memor
 """
 
 import argparse
+import itertools
 import statistics
 import sys
 import time
@@ -24,8 +25,10 @@ GROUPS = "SELECT count(*) AS accounts, sum(component % 9973) AS digest"
 
 SWEPT = """SELECT a.src, count(*) AS chains FROM transfers a JOIN transfers b ON b.src = a.dst
 WHERE a.amount >= {smallest} AND b.amount >= {smallest} AND b.ts > a.ts
-  AND unix_timestamp(b.ts) - unix_timestamp(a.ts) <= 3600 * {hours} {loosest}"""
-VALUES = "(SELECT 5000 + 500 * a.id AS smallest, 6 + 6 * b.id AS hours, 1 + c.id AS fewest FROM range(15) a, range(10) b, range(10) c)"
+  AND b.ts <= a.ts + INTERVAL 1 HOUR * {hours} {loosest}"""
+SWEPT_ROWS = itertools.product(range(20000, 35000, 1000), range(6, 66, 6), range(1, 11))
+VALUES = f"VALUES {', '.join(map(str, SWEPT_ROWS))}"
+NAMES = "p(smallest, hours, fewest)"
 
 Rows = list[list[str]]
 
@@ -99,12 +102,12 @@ def questions(db: Any) -> dict[str, Question]:
 def sweep_and_by_hand() -> tuple[str, str]:
     """The writer by hand also filters by the loosest values, as a sweep does."""
     swept = SWEPT.format(smallest=":smallest", hours=":hours", loosest="")
-    loosest = "AND a.amount >= 5000 AND b.amount >= 5000"
+    loosest = "AND a.amount >= 20000 AND b.amount >= 20000 AND b.ts <= a.ts + INTERVAL 60 HOUR"
     joined = SWEPT.format(smallest="smallest", hours="hours", loosest=loosest).replace(
-        "\nWHERE", f" CROSS JOIN {VALUES} WHERE"
+        "\nWHERE", f" CROSS JOIN ({VALUES}) AS {NAMES} WHERE"
     )
     return (
-        f"SWEEP {VALUES} {swept} GROUP BY a.src HAVING count(*) >= :fewest",
+        f"SWEEP ({VALUES} AS {NAMES}) {swept} GROUP BY a.src HAVING count(*) >= :fewest",
         joined.replace("SELECT", "SELECT smallest, hours, fewest,", 1) + " GROUP BY ALL HAVING count(*) >= fewest",
     )
 
@@ -168,7 +171,7 @@ def measure_sweep(options: argparse.Namespace, record: Record, system: engine.En
             out, start = record.folder / f"sweep-{side}-{run}", time.perf_counter()
             system.run("query", sql, "--out", out)
             seconds[side].append(time.perf_counter() - start)
-            record.expect(out, variants[1].replace(".id", ".range"))
+            record.expect(out, variants[1])
     medians = " / ".join(f"{statistics.median(side):.1f} s" for side in seconds)
     record.ratio(f"a sweep of 1,500 rows / by hand, wall {medians}", *seconds)
 

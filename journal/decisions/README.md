@@ -33,6 +33,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The fixed costs of a night](fixed-costs.md)
 - [A night over tables that others keep](foreign-tables.md)
 - [Questions about the graph](graph-questions.md)
+- [Searching a graph in place](searching-in-place.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)

@@ -1,7 +1,7 @@
 # Questions about the graph
 
 **The problem.** `paths` lists every chain, so a shortest path within 10 hops, or the accounts within 6, took over 60 s on 12 million transfers. Clusters of shared devices could not be asked at all.
-The target was to beat DuckDB's best recursive query on the same cores. `components` does. **`reach` and `shortest_paths` do not.**
+The target was to beat DuckDB's best recursive query on the same cores. `components` does. With this design `reach` and `shortest_paths` took 4 times DuckDB's CPU time. [A later one](searching-in-place.md) runs a search's first rounds without a shuffle.
 
 ## The design
 
@@ -33,7 +33,7 @@ DuckDB 2.0.1 had the table in memory, and we read Parquet from the store. Its be
 
 **A wrong guess.** We took the hash table for the cost of `components`. A profile showed the walk to the root first: linking by the least account made deep trees, and compared accounts at each link.
 
-**What is left.** For the shortest path, 12.0 of the 13.6 million shuffled rows are the transfers themselves. DuckDB only scans its table in each round. A search over the standing layout would remove that shuffle and the Parquet scan, and is the next step.
+**What is left.** For the shortest path, 12.0 of the 13.6 million shuffled rows are the transfers themselves. DuckDB only scans its table in each round. [Searching in place](searching-in-place.md) removed that shuffle.
 
 ## Accounts from a query in `paths` and `rings`
 

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.collection.mutable
 import scala.reflect.ClassTag
 
-import hypercube.spark.runtime.ClusterModel
+import hypercube.spark.runtime.{ClusterModel, DriverRuntime}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
 
@@ -19,7 +19,7 @@ private[graph] final class Gathering(rounds: Rounds, transfers: RDD[Hops]) exten
 
   private val cluster = ClusterModel.of(transfers.context)
   private val heapBytes = cluster.driverHeapBytes.min(cluster.executorHeapBytes)
-  private val wantedBytes = (heapBytes / 32).min(MostBytes)
+  private val wantedBytes = (heapBytes / 32).min(MostBytes).min(DriverRuntime.of(transfers.context).mostResultBytes)
   private val isReserved = reservedBytes.getAndAccumulate(wantedBytes, addedIfFree) + wantedBytes <= heapBytes / 16
   private var hops, movedRows, copiedBytes = 0L
 
