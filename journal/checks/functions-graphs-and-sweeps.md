@@ -15,7 +15,7 @@ It ran embedded, and on a secure local cluster of three machines whose executors
 | By reading: `""` in the file of `--sweep` made a column of numbers text | It is NULL |
 
 A task that finds no slot beside its stored rows fetches them, in any round. So the bound on a cluster now allows for that, and is about `max_length` times as large.
-Declining such a task would keep the old bound, but a task that reads several partitions could then never run. The rounds' bytes are still in no figure of the report.
+Declining such a task would keep the old bound, but a task that reads several partitions could then never run.
 
 ## What held
 
@@ -29,3 +29,22 @@ Declining such a task would keep the old bound, but a task that reads several pa
 - **`TABLE(query)`** with repeated values, a NULL or no rows gave `rings` and `paths` what the array did.
 
 No store of an older build was opened. A table's traits are written without the new field, so they are as before.
+
+## Times on small and large inputs
+
+Embedded, on 4 cores of a computer whose load was 100 to 200 on 32 cores, so they only rule out a cliff. Each is the second run in one shell, but a night is a command of its own.
+
+| Seconds | 20,000 transfers | 12 million |
+|---|--:|--:|
+| A named night of two queries, of which one reads the other | 10.9 | 17.6 |
+| `results`, of 999 and 599,559 rows | 0.5 | 0.7 |
+| `result_changes` of the same | 1.4 | 2.6 |
+| Replacing a stored function and filtering by it; the filter written out | 0.8; 0.3 | 1.4; 0.9 |
+| `paths` of up to 3 hops from a table of 100 accounts | 3.1 | 15.3 |
+| `rings` through that table | 2.0 | 10.9 |
+| `reach` from it, with a time and `max_fanout` | 1.7 | 3.0 |
+| `reach` from one account to everybody | 1.5 | 4.6 |
+| `shortest_paths` with whole transfers as `hops` | 0.6 | 7.3 |
+| `components` | 0.3 | 3.5 |
+
+In another shell that `paths` took 13.6 CPU s, and 6.1 with the same accounts as an array. Both gave 6,021 paths.

@@ -20,3 +20,7 @@ Spark's decorrelation restores the row of a total over no rows only in simple sh
 | By hand, with a `CROSS JOIN` of the parameters | 12,000,000 | Stopped at 75 s, unfinished, after 63 CPU s |
 
 A writer who adds the loosest values by hand gets the same scans, and that was not timed. The sweep's estimate is a loose bound, 6 × 10^11 rows for 1.8 million, since its second join reads computed rows.
+
+**Against a writer who does add them,** `bench/run graph --transfers 12e6 --only sweep` gave 65 s for the sweep and 108 s by hand, and DuckDB's answer for both. That is one run each, on 4 cores under a load of 190.
+With lower thresholds and the window written with `unix_timestamp`, the sweep took 30 s, and the query by hand, whose window had no loosest value, was stopped after 350 s.
+The sweep joins only the 150 distinct pairs of the parameters that its join reads.
