@@ -64,7 +64,8 @@ def reach(starts: str, length: int) -> Question:
 
 def search(start: int, target: int) -> str:
     """DuckDB's table `r` of visits. Like ours, an account is reached from the least of its nearest payers."""
-    return f"""WITH RECURSIVE r(account, length, payer) USING KEY (account) AS (SELECT {start}::BIGINT, 0, NULL::BIGINT UNION ALL
+    return f"""WITH RECURSIVE r(account, length, payer) USING KEY (account) AS (
+        SELECT {start}::BIGINT, 0, NULL::BIGINT UNION ALL
         SELECT t.dst, min(r.length) + 1, min(t.src) FROM r JOIN transfers t ON t.src = r.account
         WHERE r.length < 10 AND NOT EXISTS (FROM recurring.r v WHERE v.account = t.dst)
         AND NOT EXISTS (FROM recurring.r v WHERE v.account = {target}) GROUP BY t.dst)"""
@@ -79,7 +80,8 @@ def shortest_path(start: int, target: int) -> Question:
 
 
 def components() -> Question:
-    labels = f"""WITH RECURSIVE e AS MATERIALIZED (SELECT src, dst FROM transfers UNION ALL SELECT dst, src FROM transfers),
+    labels = f"""WITH RECURSIVE e AS MATERIALIZED (
+        SELECT src, dst FROM transfers UNION ALL SELECT dst, src FROM transfers),
         c(account, component) USING KEY (account) AS (SELECT src, least(src, min(dst)) FROM e GROUP BY src UNION ALL
         SELECT e.dst, min(c.component) FROM c JOIN e ON e.src = c.account JOIN recurring.c v ON v.account = e.dst
         WHERE c.component < v.component GROUP BY e.dst) {GROUPS} FROM c"""
