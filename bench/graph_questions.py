@@ -55,7 +55,8 @@ def reach(starts: str, length: int) -> Question:
     first = f"SELECT account, account, 0 FROM ({starts})"
     keyed = f"""WITH RECURSIVE r(start, account, length) USING KEY (start, account) AS ({first} UNION ALL
         SELECT {{}} r.start, t.dst, r.length + 1 {step}
-        AND NOT EXISTS (FROM recurring.r v WHERE v.start = r.start AND v.account = t.dst)) {VISITS} FROM r WHERE length > 0"""
+        AND NOT EXISTS (FROM recurring.r v WHERE v.start = r.start AND v.account = t.dst))
+        {VISITS} FROM r WHERE length > 0"""
     plain = f"""WITH RECURSIVE r(start, account, length) AS ({first} UNION SELECT r.start, t.dst, r.length + 1 {step})
         {VISITS} FROM (SELECT start, account, min(length) AS length FROM r GROUP BY ALL) WHERE length > 0"""
     ours = f"{VISITS} FROM reach({EDGES}, from => TABLE({starts}), max_length => {length})"
