@@ -11,6 +11,7 @@ import json
 import math
 import threading
 import time
+from pathlib import Path
 
 # How long a client waits for a reply, and the harness for a healed cluster, before calling it a hang.
 HANG_SECONDS = 240
@@ -71,7 +72,7 @@ def clock(seconds):
 
 @dataclasses.dataclass
 class History:
-    folder: object
+    folder: Path
     requests: list
     faults: list
 

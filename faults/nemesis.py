@@ -34,7 +34,9 @@ class Step:
     phase: str
     seconds: float
     seed: int
-    companion: object = None
+    companion: "Step | None" = None
+    # These strike one after another once it has been undone, while the cluster recovers.
+    aftershocks: tuple = ()
 
 
 def schedule(seed, kinds, machines):
@@ -82,13 +84,18 @@ class Nemesis:
         with contextlib.suppress(Missed):
             observe(lambda: step.phase in self._phases(calm_since), "the phase did not come", self.AIM_SECONDS)
         faults = []
-        with self._striking(step, faults):
-            end = time.time() + step.seconds
-            if step.companion:
-                time.sleep(step.seconds / 3)
-                with self._striking(step.companion, faults):
-                    time.sleep(max(1, end - time.time()))
+        with contextlib.ExitStack() as holding:
+            holding.enter_context(self._striking(step, faults))
+            end, latest = time.time() + step.seconds, step
+            while latest.companion:
+                time.sleep(latest.seconds / 3)
+                latest = latest.companion
+                holding.enter_context(self._striking(latest, faults))
+                end = max(end, time.time() + 1)
             time.sleep(max(0, end - time.time()))
+        for aftershock in step.aftershocks:
+            with self._striking(aftershock, faults):
+                time.sleep(aftershock.seconds)
         recovered = self._recovery()
         for fault in faults:
             fault.recovered = recovered

@@ -164,11 +164,12 @@ def take_over_without_namenode(scene: Scene) -> Iterator[Fault]:
         yield scene.blow(f"{evidence}, and NameNode {namenode} {way}", "more")
 
 
-def take_over_in(scene: Scene, kind: str) -> Iterator[Fault]:
+def take_over_in(scene: Scene, kind: str, key: str = "") -> Iterator[Fault]:
+    """`key` is how the request's key begins."""
     scene, since = at_owner(scene), time.time()
 
     def begun() -> list:
-        flying = scene.traffic.recorder.in_flight()
+        flying = [one for one in scene.traffic.recorder.in_flight() if one.sent.get("key", "").startswith(key)]
         return [one for one in flying if (one.kind, one.client) == (kind, "pyspark") and one.began > since]
 
     request = observe(begun, f"no {kind} began", 60)[0]

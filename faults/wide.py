@@ -104,12 +104,17 @@ def cut(held: Arrival) -> Iterator[str]:
 Blow = Callable[[Arrival], contextlib.AbstractContextManager[str]]
 
 
-def at_moment(blow: Blow, method: str, scene: Scene) -> Iterator[Fault]:
-    """Every night has each moment. So one that never comes fails the run, or a renamed method would end its faults."""
-    with contextlib.closing(Ambush(scene, method, HANG_SECONDS)) as ambush:
+def at_moment(blow: Blow, method: str, scene: Scene, patience: float | None = None) -> Iterator[Fault]:
+    """Every night has each moment. So one that never comes fails the run, or a renamed method would end its faults.
+
+    A moment that need not come is given a patience in seconds, after which the fault has only missed.
+    """
+    with contextlib.closing(Ambush(scene, method, patience or HANG_SECONDS)) as ambush:
         try:
             held = ambush.next(f"entered {method}")
         except Missed as miss:
+            if patience:
+                raise
             raise RuntimeError(miss) from None
         ambush.close(but=held.point)
         with blow(held) as evidence:

@@ -6,6 +6,7 @@ another version.
 """
 
 import dataclasses
+import re
 from pathlib import Path
 
 import duckdb
@@ -52,6 +53,17 @@ UNRULY = read_queries("queries/unruly")
 UNRULY_ANALYST = "unruly"
 # These are asked only when the faults are over.
 AUDIT = read_queries("queries/audit")
+# These ask about the graph, call a stored function, or sweep.
+FEATURES = read_queries("queries/features")
+GRAPH = ("reach", "shortest", "components")
+# These are one analyst's in a named night, and read each other's results. All begin from the first.
+CHAINED = read_queries("queries/chained")
+CHAIN_ANALYST = "ada"
+CHAIN_SOURCE = f"{CHAIN_ANALYST}/mules"
+# DuckDB's texts, where it cannot run ours.
+JUDGED = read_queries("queries/features/judged") | read_queries("queries/chained/judged")
+# To the checker, the stored function is a table of this name, with one row.
+FUNCTION = "with_fee"
 OUTLINES = {
     "outgrown": Outline(blocks=2, rounds=2),
     "union": Outline(blocks=2),
@@ -77,6 +89,10 @@ OUTLINES = {
     # A block ends at a key that reads two tables.
     "either": Outline(blocks=2, rounds=2),
     "widened": Outline(left_to_spark=("LEFT OUTER",)),
+    # Its groups are joined to the parameters again.
+    "swept": Outline(blocks=2, rounds=2),
+    # Their rounds are in no block.
+    **dict.fromkeys(GRAPH, Outline(blocks=0, rounds=0)),
 }
 # Queries that differ only in a constant, which a night may start from one covering query.
 KIN = {
@@ -129,8 +145,13 @@ CONTENTS = """
 
 
 def sql(name):
-    good = QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | CHOOSING | AWKWARD | AUDIT
+    good = QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | CHOOSING | AWKWARD | AUDIT | FEATURES | CHAINED
     return CONTENTS if name == "contents" else good[name]
+
+
+def judged_sql(name: str) -> str:
+    """The query for DuckDB. Another result of its night is replaced by the query that gives that result."""
+    return re.sub(r"\bresults\('\w+/(\w+)'\)", lambda read: f"({judged_sql(read[1])})", JUDGED.get(name) or sql(name))
 
 
 def did_all_that_can_be_done(night):
@@ -164,6 +185,8 @@ class Change:
     statement: str | None = None
     back_to: int | None = None
     compacts: bool = False
+    # What is sent in place of the statement, if that is only the checker's equivalent.
+    definition: str | None = None
 
 
 @dataclasses.dataclass(frozen=True)

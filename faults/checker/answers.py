@@ -11,13 +11,17 @@ import workload
 
 @dataclasses.dataclass(frozen=True)
 class Answer:
-    """A result that was returned or published. `allowed` are the versions that it may be of."""
+    """A result that was returned or published. `allowed` are the versions that it may be of.
+
+    `earlier` has the files of the result with which it may compare its own night's.
+    """
 
     label: str
     name: str
     folder: Path
     report: dict
     allowed: list
+    earlier: tuple = ()
 
 
 def published_report(folder):
@@ -35,13 +39,16 @@ def collect(history, versions):
             ended = query.ended if query.complete else float("inf")
             allowed = [query.sent["version"]] if query.sent["version"] else versions.readable(query.began, ended)
             yield Answer(str(query), query.sent["name"], folder, report or {}, allowed)
+    earlier = ()
     for name, starts in nights(history).items():
         pinned = next((start for start in starts if start.reply.get("summary")), None)
         readable = versions.readable(starts[0].began, pinned.ended) if pinned else []
         allowed = [version for version in readable if version == pinned.reply["summary"].get("version")]
         for folder in sorted((results / name).glob("[!._]*/[!._]*")):
             if folder.parent.name != workload.UNRULY_ANALYST:
-                yield Answer(f"{name}/{folder.name}", folder.name, folder, published_report(folder) or {}, allowed)
+                report = published_report(folder) or {}
+                yield Answer(f"{name}/{folder.name}", folder.name, folder, report, allowed, earlier)
+        earlier = tuple((results / name / workload.CHAIN_SOURCE).glob("*.parquet")) or earlier
     for start in history.of("detach"):
         if start.complete and (name := start.sent["name"]) not in nights(history):
             allowed = [start.reply["report"]["version"]]
@@ -68,6 +75,7 @@ def each_result_is_exactly_the_join(case):
         try:
             for version in candidates:
                 if tables := case.versions.files(version):
+                    tables = tables | {"earlier": answer.earlier}
                     differences[version] = case.oracle.difference(answer.name, tables, answer.folder)
                     if differences[version] == (0, 0):
                         break
@@ -113,6 +121,14 @@ def a_night_keeps_its_version_and_publishes_once(case):
                 yield f"{start} calls {sorted(claimed - published)} complete, which it did not publish"
 
 
+def what_a_night_has_published_stays(case):
+    """The record has a copy of each result that was still there when it was fetched."""
+    for name, starts in nights(case.history).items():
+        published = {result for start in starts for result in start.reply.get("published", {})}
+        if gone := sorted(one for one in published if not (case.history.folder / "results" / name / one).exists()):
+            yield f"{name} published {gone}, which could not be read afterwards"
+
+
 def a_shell_keeps_its_pin_and_skips_nothing(case):
     for shell in case.history.of("shell"):
         readings, tables = shell.reply.get("readings", []), case.versions.files(shell.sent["version"])
@@ -130,5 +146,6 @@ CHECKS = (
     each_result_is_exactly_the_join,
     a_result_is_whole_or_absent,
     a_night_keeps_its_version_and_publishes_once,
+    what_a_night_has_published_stays,
     a_shell_keeps_its_pin_and_skips_nothing,
 )

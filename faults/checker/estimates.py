@@ -180,7 +180,7 @@ def explain_gives_the_querys_estimate(case):
 def each_block_is_one_counted_round(case):
     """No inner join is left to Spark, and none is left out of the estimate or of the ledger."""
     for answer in case.answers:
-        if answer.name == "contents" or not answer.report:
+        if answer.name in ("contents", *workload.GRAPH) or not answer.report:
             continue
         report, expected = answer.report, workload.outline(answer.name)
         estimates, shuffled = block_estimates(report), [ledger["shuffled_rows"] for ledger in report["ledgers"]]
@@ -196,10 +196,21 @@ def each_block_is_one_counted_round(case):
             yield f"{answer.label} counted {report['shuffled_rows']} rows, and {shuffled} for the blocks {estimates}"
 
 
+def one_bound_covers_a_graphs_rounds(case):
+    """Its rows are held against the bound like any others. A stock client sees that bound while the query runs."""
+    for answer in case.answers:
+        if answer.name in workload.GRAPH and (report := answer.report):
+            if report["shuffle_rounds"] > report["most_graph_rounds"] or report["blocks"] or report["left_out"]:
+                yield f"{answer.label} took {report['shuffle_rounds']} rounds of {report['most_graph_rounds']}: {report}"
+            elif bool(report["shuffle_rounds"]) != bool(report["shuffled_rows"]):
+                yield f"{answer.label} counted {report['shuffled_rows']} rows in {report['shuffle_rounds']} rounds"
+
+
 CHECKS = (
     shuffled_rows_stay_within_the_estimate,
     the_estimate_comes_first,
     the_estimate_that_is_told_is_the_one_that_binds,
     explain_gives_the_querys_estimate,
     each_block_is_one_counted_round,
+    one_bound_covers_a_graphs_rounds,
 )

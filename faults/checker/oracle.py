@@ -19,7 +19,7 @@ class Oracle:
 
     def difference(self, name, tables, result):
         """How many rows of the query's answer the Parquet files in `result` lack, and how many they have too many."""
-        expected, actual = self._answer(workload.sql(name), tables), f"read_parquet('{result}/*.parquet')"
+        expected, actual = self._answer(workload.judged_sql(name), tables), f"read_parquet('{result}/*.parquet')"
         return tuple(
             self._count(f"(FROM {left} EXCEPT ALL FROM {right})")
             for left, right in ((expected, actual), (actual, expected))

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import workload
 from clients.connect import in_background
@@ -109,6 +110,19 @@ class CommandLine:
                     for report in out.glob("[!._]*/[!._]*/_report.json")
                 },
             }
+        return request
+
+    def named_night(self, name: str, queries: Path, **settings: object) -> Request:
+        """Starts the night, or resumes it. The store keeps its results."""
+        with self.recorder.request("night", self.name, name=name, is_named=True, **settings) as request:
+            options = ["--name", name, *setting(**settings)]
+            request.reply = self._run(request, "night", queries, *options, limit_seconds=2 * HANG_SECONDS)
+        return request
+
+    def trespass(self, text: str) -> Request:
+        """Sends what this user may not do. A refusal is the right answer, so the command's own reply is `answer`."""
+        with self.recorder.request("trespass", self.name, text=text) as request:
+            request.reply = {"outcome": "complete", "answer": self._run(request, "query", "--", text)}
         return request
 
     def steer_night(self, kind: str, name: str, url: str, *words: object) -> Request:

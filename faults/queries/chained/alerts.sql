@@ -1,0 +1,1 @@
+SELECT account, chains, change FROM result_changes('ada/mules', key => 'account')
