@@ -1,6 +1,7 @@
 """Every feature at once, under up to four faults at a time. Importing this adds its faults to the catalogue."""
 
 import dataclasses
+import functools
 import itertools
 import random
 import time
@@ -33,12 +34,13 @@ KINDS = (
 COMPANIONS = ("kill_executor", "kill_executor", "kill_executor", "freeze_executor", "freeze_executor", "kill_daemon")
 AFTERSHOCKS = "kill_executor freeze_executor freeze_daemon freeze_machine isolate_machine packet_loss".split()
 # How many companions and aftershocks a fault has. One that comes alone is held to the strictest promises.
-COMPANY = ((0, 0), (0, 0), (0, 8), (1, 8), (1, 8), (2, 6), (3, 6))
+COMPANY = ((0, 0), (0, 10), (1, 10), (1, 10), (2, 8), (3, 8))
+LONE_LOSSES = ("kill_executor", "kill_executor", "freeze_executor")
 LASTING_SECONDS = (3, 18)
 PATIENCE_SECONDS = 40
 MERGE = "hypercube.core.layout.ShardMerger.firstCopy"
 SEARCH = "hypercube.spark.graph.Level.follow"
-LONE = (*workload.FEATURES, "watched", "listed", "union", "fed", "fee-0", "diamond-1", "rails-0", "habits-1", "star-0")
+JOINS = ("watched", "listed", "union", "fed", "fee-0", "diamond-1", "rails-0", "habits-1", "star-0")
 
 
 def until_complete(send: Callable[[], Request]) -> Request:
@@ -57,10 +59,12 @@ class CombinedTraffic(feeding.FeedTraffic):
         token = self.connect.add_user("bob")
         self._stranger = CommandLine(self.recorder, self.command_line.launcher, self.connect.gateways, token)
         self._named_night(random.Random(self.batches.seed), ["mules"])
+        self._trespass()
 
     def _habits(self) -> list[Callable[[random.Random], None]]:
         writers = [self._append, self._change, self._redefine, self._roll_back, self._compact, self._back_up]
-        return [*writers, self._keep_house, self._run_nights, self._ask, self._ask]
+        askers = [functools.partial(self._ask, names) for names in (JOINS, sorted(workload.FEATURES))]
+        return [*writers, self._keep_house, self._run_nights, *askers]
 
     def _append(self, dice: random.Random) -> None:
         super()._append(dice)
@@ -94,9 +98,9 @@ class CombinedTraffic(feeding.FeedTraffic):
         self.connect.lay_out()
         self._stop.wait(dice.uniform(5, 15))
 
-    def _ask(self, dice: random.Random) -> None:
-        client = self.command_line if dice.random() < 0.1 else self.connect
-        client.query(dice.choice(LONE), eager=dice.choice((None, "true")))
+    def _ask(self, names: Sequence[str], dice: random.Random) -> None:
+        client = self.command_line if dice.random() < 0.15 else self.connect
+        client.query(dice.choice(names), eager=dice.choice((None, "true")))
         self._stop.wait(0.5)
 
     def _run_nights(self, dice: random.Random) -> None:
@@ -109,7 +113,10 @@ class CombinedTraffic(feeding.FeedTraffic):
             self._named_night(dice, [*workload.CHAINED, *dice.sample(sorted(workload.FEATURES), 2)])
             self.connect.expire_nights(1)
             if dice.random() < 0.3:
-                self._stranger.trespass(f"FROM results('{workload.CHAIN_SOURCE}')")
+                self._trespass()
+
+    def _trespass(self) -> None:
+        self._stranger.trespass(f"FROM results('{workload.CHAIN_SOURCE}')")
 
     def _named_night(self, dice: random.Random, names: list[str]) -> None:
         """Resumes the night until it is complete, and then copies its results to the record."""
@@ -138,11 +145,11 @@ def restore(cluster: Cluster, traffic: CombinedTraffic) -> None:
 
 
 def schedule(seed: int, kinds: list[str], machines: list[str]) -> Iterator[nemesis.Step]:
-    """A step's companions join it one by one, each on another machine."""
+    """A step's companions join it one by one, each on another machine. Half the steps are followed by one lone loss."""
     dice = random.Random(f"{seed}/companions")
 
     def brief(choices: Sequence[str], machine: str) -> nemesis.Step:
-        return nemesis.Step(dice.choice(choices), machine, "", dice.uniform(1, 4), dice.getrandbits(32))
+        return nemesis.Step(dice.choice(choices), machine, "query joining", dice.uniform(1, 4), dice.getrandbits(32))
 
     company = itertools.chain.from_iterable(dice.sample(COMPANY, len(COMPANY)) for _ in itertools.count())
     steps = aimed.schedule(LASTING_SECONDS)(seed, kinds, machines)
@@ -152,6 +159,8 @@ def schedule(seed: int, kinds: list[str], machines: list[str]) -> Iterator[nemes
             companion = dataclasses.replace(brief(COMPANIONS, machine), companion=companion)
         later = tuple(brief(AFTERSHOCKS, machine) for machine in dice.choices(machines, k=aftershocks))
         yield dataclasses.replace(step, companion=companion, aftershocks=later)
+        if dice.random() < 0.5:
+            yield brief(LONE_LOSSES, dice.choice(machines))
 
 
 class CombinedNemesis(nemesis.Nemesis):

@@ -117,7 +117,8 @@ def ledgers(history):
             yield label, began, ended, run["shuffled_rows"], run["estimated_rows"]
             # A bound may be far above what moves. Only the run that published has left its blocks' estimates.
             report = published_report(history.folder / "results" / label) or {}
-            if report.get("is_bound") and not run.get("error") and report["shuffled_rows"] == run["shuffled_rows"]:
+            is_all_in_blocks = report.get("is_bound") and label.rpartition("/")[2] not in workload.GRAPH
+            if is_all_in_blocks and not run.get("error") and report["shuffled_rows"] == run["shuffled_rows"]:
                 yield f"the blocks of {label}", began, ended, run["shuffled_rows"], sum(block_estimates(report))
 
 
