@@ -265,7 +265,9 @@ def a_compaction_loses_a_row(history: History) -> None:
 
 @mistake("loads_are_ordered_as_acknowledged")
 def a_load_comes_before_one_that_was_acknowledged(history: History) -> None:
-    last(sent_once(history)[:-1]).began = last(sent_once(history)).ended + 1
+    by_version = sorted(sent_once(history), key=reported_version)
+    earlier = last(by_version[:-1])
+    earlier.began = earlier.ended = by_version[-1].ended + 0.001
 
 
 @mistake("shuffled_rows_stay_within_the_estimate")
