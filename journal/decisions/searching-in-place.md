@@ -34,7 +34,10 @@ All searches of a driver share a 16th of its heap. One that gets none of it may 
 | And the three changes below | 3.2 | 1.3 | 1.8 | 1.4 |
 | DuckDB, in turn with that | 2.7 | 1.1 | 1.3 | 1.8 |
 
-Those three were built together, so their gains are from profiles before and after.
+A later run, at a load of 20 to 45 and after ten earlier calls, gave 4.06, 0.87, 0.87 and 1.28 s against DuckDB's 2.69, 0.61, 0.69 and 1.95. Its wall times were 1.53, 1.62, 1.19 and 0.94 times DuckDB's.
+So **only the path of five hops beats DuckDB.** `components` took 3.3 CPU s against 14.6.
+
+The three changes were built together, so their gains are from profiles before and after.
 
 | Change | Gain by itself |
 |---|---|
