@@ -282,3 +282,8 @@ Neither had shown locally, where executors share a large machine. Turning the ga
 
 **The relays hold and the merge works.** A worker lost power at 80 s of the first night, and no query failed or ran twice. The next day moved 2.8% of a whole layout's rows. The tables are too small to say what a query costs the gateway at full size, since few joins were wide.
 In this build a bug kept a night from looking ahead while its layout was built, which may be part of the 20 s between that and the first result.
+
+## What was not run
+
+The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
+So every cure that followed that run is untimed at its size. With one chance at the full size, we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
