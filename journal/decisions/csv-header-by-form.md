@@ -36,6 +36,7 @@ Those files have always loaded, and are far commoner than a first row that consi
 
 - Where the names were not known beforehand, the load says which line it took, first among its notes: `The header is line 1, 'user,owner'. If that is a row, load again with --header 0.` The line is also in the table, as its columns' names, so a query that was written for other names fails.
 - The columns of a table that a load replaces prove a header, as those of one that it appends to did. So a file of only text with unusual names needs its option once.
+  They prove nothing to a load with `--columns`. At first they did, and a tester who mended the table's names that way lost `user,owner` for good, without a note.
 
 The entry has left the known issues.
 

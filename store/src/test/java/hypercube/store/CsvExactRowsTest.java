@@ -484,6 +484,7 @@ class CsvExactRowsTest {
                 List.of("The header is line 1, '%s'. If that is a row, load again with --header 0.".formatted(first)),
                 load(REPLACE, Map.of(), lines, first).notes());
         assertEquals(belowIt, rows());
+        assertFails(MALFORMED_CSV, "--header 0", () -> load(REPLACE, Map.of("columns", "a,b"), lines));
         load(REPLACE, Map.of("header", "0", "types", "_c1 STRING"), lines);
         assertEquals(all, rows());
     }

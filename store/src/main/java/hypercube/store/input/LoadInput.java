@@ -49,7 +49,8 @@ public final class LoadInput {
 
     /**
      * @param table the columns that the files must have, for an append
-     * @param replacedNames those of the columns that the table has so far, which show a CSV file's line to be its header
+     * @param replacedNames those of the columns that the table has so far, which show a CSV file's line to be its header.
+     *     They show nothing if the options give other names, since they may be a row that was taken for a header
      */
     public static LoadInput read(
             SparkSession spark,
@@ -67,7 +68,7 @@ public final class LoadInput {
                         spark,
                         listings,
                         table,
-                        table.isEmpty() ? replacedNames.get() : List.of(),
+                        table.isEmpty() && options.columns().isEmpty() ? replacedNames.get() : List.of(),
                         stored,
                         options,
                         hadoop,
