@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -455,7 +456,11 @@ class ArbitraryChoicesTest {
                     .findFirst()
                     .orElseThrow();
             assertTrue(new ExecutorProcesses(spark).kill(holder.executorId()), "an executor died");
-            assertEquals(200_000, assertDoesNotThrow(joined::count));
+            var ids = assertDoesNotThrow(
+                    () -> joined.toJavaRDD().map(row -> row.getLong(0)).collect());
+            assertIterableEquals(
+                    LongStream.range(0, 200_000).boxed().toList(),
+                    ids.stream().sorted().toList());
         });
     }
 
