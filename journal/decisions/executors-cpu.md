@@ -80,6 +80,9 @@ These are samples of two cold cards nights, in the second of which unchanged cod
 | The same before they are compared | 5.5 | 4.3 |
 | An exchange sizes its buffer by the last one. Its doubling was 9.6 of the 193 GB that a warm marketplace night allocates | 3.0 | 3.1 |
 
+**These were `50c62cd5`, and are taken out again.** A string's digest also places its row, so the new one changed which row an unordered `LIMIT 1` gives in Spark's own `postgreSQL/join.sql`. Both rows are right, but the test compares with Spark's.
+It also changed the checksums of saved shards. Under 1% was not worth either. The figures below were measured with them.
+
 ## All together
 
 | The executors' CPU seconds, cold | Before | After | Answers afterwards |

@@ -182,8 +182,13 @@ final class DistinctStrings {
         return 2 * WordHash.range(hash, slots.length / 2);
     }
 
+    /** One to one among the strings of any one length up to eight bytes. */
     static long hash(byte[] heap, long location) {
-        return WordColumn.digest(heap, (int) (location >>> Integer.SIZE), (int) location);
+        long hash = (int) location;
+        for (int done = 0; done < (int) location; done += Long.BYTES) {
+            hash = WordHash.index(hash ^ wordAt(heap, location, done));
+        }
+        return hash;
     }
 
     /** For strings of the same length, which is more than a word. */
@@ -200,5 +205,19 @@ final class DistinctStrings {
 
     private long word(int at) {
         return (long) StoredBytes.WORD.get(heap, at);
+    }
+
+    /** Up to eight of a string's bytes, after the first {@code skipped}. */
+    private static long wordAt(byte[] heap, long location, int skipped) {
+        int at = (int) (location >>> Integer.SIZE) + skipped;
+        int length = Math.min(Long.BYTES, (int) location - skipped);
+        if (at <= heap.length - Long.BYTES) {
+            return (long) StoredBytes.WORD.get(heap, at) & -1L >>> Long.SIZE - length * Byte.SIZE;
+        }
+        long word = 0;
+        for (int i = 0; i < length; i++) {
+            word |= (heap[at + i] & 0xFFL) << i * Byte.SIZE;
+        }
+        return word;
     }
 }

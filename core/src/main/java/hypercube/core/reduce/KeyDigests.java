@@ -3,7 +3,6 @@ package hypercube.core.reduce;
 import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.PackedColumn;
 import hypercube.core.query.Formula;
-import hypercube.core.tile.ShortStrings;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
 import java.util.Arrays;
@@ -109,7 +108,6 @@ final class KeyDigests {
             for (int from = 0; from < count; from += BATCH_ROWS) {
                 int batch = Math.min(BATCH_ROWS, count - from);
                 WordColumn values = strings.gather(rows, from, batch);
-                ShortStrings.prefetch(values, batch, hashes, from);
                 for (int i = 0; i < batch; i++) {
                     hashes[from + i] = WordHash.index(values.digest(i)) >>> Long.SIZE - Character.SIZE;
                 }

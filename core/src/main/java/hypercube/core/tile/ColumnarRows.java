@@ -1,13 +1,11 @@
 package hypercube.core.tile;
 
 import java.io.Serializable;
+import java.util.stream.IntStream;
 
 /** Rows of one source, by column. A column that nothing needs is null. */
 public final class ColumnarRows implements Serializable {
     private static final long serialVersionUID = 1;
-
-    /** A column at a time, the steps of many rows overlap. */
-    private static final int DIGESTED_AT_ONCE = 512;
 
     private final int size;
     private final WordColumn[] columns;
@@ -55,19 +53,10 @@ public final class ColumnarRows implements Serializable {
 
     /** The sum of the rows' hashes, so it depends neither on their order nor on how they are cut into chunks. */
     public long digest() {
-        long[] hashes = new long[Math.min(size, DIGESTED_AT_ONCE)];
+        int[] all = IntStream.range(0, columns.length).toArray();
         long digest = 0;
-        for (int from = 0; from < size; from += hashes.length) {
-            int count = Math.min(hashes.length, size - from);
-            for (WordColumn column : columns) {
-                for (int i = 0; i < count; i++) {
-                    hashes[i] = WordHash.route(hashes[i] + column.digest(from + i));
-                }
-            }
-            for (int i = 0; i < count; i++) {
-                digest += hashes[i];
-                hashes[i] = 0;
-            }
+        for (int row = 0; row < size; row++) {
+            digest += hash(all, row);
         }
         return digest;
     }

@@ -25,7 +25,7 @@ public final class ShortStrings {
     public static void prefetch(WordColumn strings, int count, long[] scratch, int at) {
         byte[] heap = strings.heap();
         long[] locations = strings.words();
-        for (int row = heap != null && heap.length > CACHED_BYTES ? 0 : count; row < count; row++) {
+        for (int row = heap.length > CACHED_BYTES ? 0 : count; row < count; row++) {
             int first = Math.min(heap.length - 1, (int) (locations[row] >>> Integer.SIZE));
             scratch[at + row] = heap[first] + heap[Math.max(0, first + (int) locations[row] - 1)];
         }

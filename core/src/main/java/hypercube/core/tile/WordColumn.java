@@ -75,18 +75,12 @@ public final class WordColumn implements Serializable {
         return digest(heap, offset(row), length(row));
     }
 
-    /**
-     * One to one among the strings of any one length up to eight bytes. The checksums of saved shards are made of these, so
-     * the values must not change.
-     */
     public static long digest(byte[] heap, int offset, int length) {
         long digest = length;
-        int at = offset;
-        int end = offset + length;
-        for (; at <= end - Long.BYTES; at += Long.BYTES) {
-            digest = WordHash.index(digest ^ (long) TileBlockWriter.WORD.get(heap, at));
+        for (int at = offset; at < offset + length; at++) {
+            digest = (digest + heap[at]) * 0x9E3779B97F4A7C15L ^ digest >>> 29;
         }
-        return at == end ? digest : WordHash.index(digest ^ ShortStrings.asWord(heap, at, end - at));
+        return digest;
     }
 
     public boolean same(int row, int other) {

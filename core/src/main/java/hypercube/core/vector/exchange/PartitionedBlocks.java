@@ -87,12 +87,6 @@ public final class PartitionedBlocks implements Iterator<PartitionedBlocks.Block
     private void collect() {
         close();
         var rows = new RowBuffer(kinds);
-        // Growing to the last collection's size by doubling would write twice the memory. One batch more is for
-        // hasRoom.
-        int expected = order.length + RowBatch.MOST_ROWS;
-        if (order.length > RowBatch.MOST_ROWS && input.hasNext() && mayHold(rows.bytesAfter(expected))) {
-            rows.makeRoom(expected);
-        }
         int[] ends = new int[partitions + 1];
         while (hasRoom(rows) && input.hasNext()) {
             RowBatch batch = input.next();
@@ -120,13 +114,10 @@ public final class PartitionedBlocks implements Iterator<PartitionedBlocks.Block
     }
 
     private boolean hasRoom(RowBuffer rows) {
+        long bytes = rows.bytesAfter(RowBatch.MOST_ROWS);
         return rows.size() == 0
                 || rows.size() + RowBatch.MOST_ROWS <= Math.min(MOST_COLLECTED_ROWS, 2L * partitions * picks.length)
-                        && mayHold(rows.bytesAfter(RowBatch.MOST_ROWS));
-    }
-
-    private boolean mayHold(long bytes) {
-        return bytes <= MOST_COLLECTED_BYTES
-                && (bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes));
+                        && bytes <= MOST_COLLECTED_BYTES
+                        && (bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes));
     }
 }

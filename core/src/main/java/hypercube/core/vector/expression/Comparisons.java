@@ -74,8 +74,6 @@ public final class Comparisons {
         if (kind == ValueKind.BYTES) {
             byte[] leftHeap = Loops.heapOf(left);
             byte[] rightHeap = Loops.heapOf(right);
-            ShortStrings.prefetch(left, verdicts.length, verdicts, 0);
-            ShortStrings.prefetch(right, verdicts.length, verdicts, 0);
             for (int row = 0; row < verdicts.length; row++) {
                 verdicts[row] = ShortStrings.equal(leftHeap, left.words()[row], rightHeap, right.words()[row]) ? 1 : 0;
             }

@@ -46,13 +46,6 @@ public final class RowBuffer {
         size++;
     }
 
-    /** Lets so many more rows in without growing again, but for their strings. */
-    public void makeRoom(int moreRows) {
-        for (ColumnBuffer column : columns) {
-            column.makeRoom(moreRows);
-        }
-    }
-
     public int size() {
         return size;
     }
