@@ -42,3 +42,4 @@ How the promises were tested, and what each check found.
 - [Faults at the moments of a wide job, and between a change's readings](moments-of-a-wide-job.md)
 - [Trying to break saved shards](saved-shards.md)
 - [A check of lookups in the shards, eager counts and quorums by all keys](lookups-counts-and-quorums.md)
+- [A check of unions' copies, waiting queries and the DB-API driver](unions-waiting-queries-and-the-driver.md)

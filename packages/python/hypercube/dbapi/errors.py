@@ -6,7 +6,7 @@ class Warning(Exception):
 
 
 class Error(Exception):
-    """`code` is one of those in docs/sql.md. If `disconnected`, the session may be gone, so open a new connection."""
+    """`code` is one of those in docs/reference/errors.md. If `disconnected`, the session may be gone, so reconnect."""
 
     def __init__(self, code: str, reason: str, disconnected: bool = False) -> None:
         super().__init__(code, reason, disconnected)
