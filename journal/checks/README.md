@@ -28,6 +28,7 @@ How the promises were tested, and what each check found.
 - [Trying to break feeds, compaction and merged shards](feeds-and-merges.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Lanes, double losses and crowds](lanes-and-crowds.md)
+- [Trying to break the last day's work](last-days-work.md)
 - [The warm-up, damaged copies and paused executors](warm-up-damage-and-pauses.md)
 - [The last check](last-check.md)
 - [Trying to break named nights, thresholds under `since` and second listings](named-nights-and-thresholds.md)
