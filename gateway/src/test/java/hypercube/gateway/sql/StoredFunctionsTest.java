@@ -1,5 +1,6 @@
 package hypercube.gateway.sql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.SparkSqlParser;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -209,6 +212,17 @@ class StoredFunctionsTest {
         assertEquals(expected, firstColumn("FROM remembered"));
         session.sql("CREATE OR REPLACE FUNCTION inner_one() RETURN 2");
         assertRefused("FROM remembered", "inner_one is not as it was");
+    }
+
+    @Test
+    @KnownIssue(name = "marked-plan-hides-aggregate", failsWith = "UNRESOLVED_COLUMN")
+    void suchADataFrameIsSortedByAnAggregateThatItDoesNotSelect() {
+        session.sql("CREATE OR REPLACE FUNCTION inner_three() RETURN 3");
+        session.sql("CREATE OR REPLACE FUNCTION outer_three() RETURN inner_three()");
+        var groups = session.sql("SELECT id % 2 AS k FROM range(outer_three()) GROUP BY 1");
+        var rarest =
+                assertDoesNotThrow(() -> groups.orderBy(functions.count("id")).first());
+        assertEquals(1, rarest.getLong(0));
     }
 
     private void assertRefused(String sql, String words) {
