@@ -122,8 +122,8 @@ private object AnnouncedRows {
       if (!isFetched) firstParent[T].iterator(partition, task)
       else {
         // Spark adds a stored partition's bytes to its metrics at once, and a shuffle's when all have been read.
-        def bytes = if (isStored) task.taskMetrics.inputMetrics.bytesRead else remoteBytes
-        def remoteBytes = task.taskMetrics.shuffleReadMetrics.remoteBytesRead
+        def bytes = if (isStored) task.taskMetrics().inputMetrics.bytesRead else remoteBytes
+        def remoteBytes = task.taskMetrics().shuffleReadMetrics.remoteBytesRead
         val before = bytes
         def report() = {
           if (bytes > before) ask(DriverRequest.FetchedBytes(bytes - before))
