@@ -106,3 +106,19 @@ The command was the same with `--nights unseen`, on another virtual machine.
 
 By medians the night went from 89.0 to 72.7 s, and from 4.6 to 3.8 times DuckDB's 19.2 s. **All of the gain is before the first result:** from there to the end took 42 s before, and takes 42 to 44 s now.
 The CPU times' ranges overlap. The night is still unread, and only these totals were printed.
+
+### The standard varied night
+
+This is 1,000 queries over 96 million transfers, on a third virtual machine: `bench/run race --runs 1 --nights varied --peers --sample 12`. The 12 sampled answers were right in every run, and DuckDB was not timed.
+
+| Turn | Commit | Wall, s | CPU, s | Executors | Gateways | First result, s | Layout, s | Spark's tasks | Waited for the host, CPU s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `e7dc444a` | 140.5 | 3,209 | 2,634 | 421 | 43.4 | 25.3 | 1,460 | 231 |
+| 1 | `04033450` | 95.5 | 2,634 | 2,098 | 415 | 22.4 | 12.3 | 1,511 | 2 |
+| 2 | `e7dc444a` | 112.7 | 2,791 | 2,283 | 377 | 37.2 | 22.4 | 1,460 | 2 |
+| 2 | `04033450` | 100.4 | 2,838 | 2,254 | 449 | 23.1 | 11.4 | 1,495 | 3 |
+| 3 | `e7dc444a` | 114.3 | 2,769 | 2,254 | 382 | 38.7 | 22.9 | 1,449 | 1 |
+| 3 | `04033450` | 100.4 | 2,833 | 2,263 | 441 | 22.8 | 11.5 | 1,504 | 5 |
+
+By medians the night went from 114.3 to 100.4 s, and the first result from 38.7 to 22.8 s. From there to the end took 76 s in the older build's two calm runs, and takes 73 to 78 s now.
+The CPU time did not fall, and the gateways' rose from 382 to 441 s. The host disturbed the older build's first run.

@@ -1,10 +1,73 @@
 # Figures of earlier builds
 
-These were once the manual's figures. [Performance](../../docs/performance.md) has the present ones.
+These were once the manual's figures. [Performance](../../docs/performance.md) has the present ones. A commit that is named here, but is not in the history, was squashed into a later one.
+Those of the first section were squashed into `5dacbc98`. [The ladder](the-ladder.md) has the runs on real machines of 8 cores.
 
 Unless a section says otherwise, they are from one 32-core machine (virtual, AMD EPYC, 125 GiB) that ran only benchmarks. Where a section names fewer cores, the benchmark was pinned to them,
 and other benchmarks used the rest. A "local machine" is a group of processes on that one. A time is cold if the JVMs had run no query before.
 The sections after [the layered night](#the-layered-night) predate the layout and the reduction. Their nights are `batch.py`'s, with its 13 query texts, on executors of one core.
+
+## Embedded nights and the triangle
+
+These are cold nights of `47afb433` on the embedded store at scale 24, with default settings and new query seeds, in turn with [the baseline](../../bench/BASELINE.md#the-nights-against-duckdb) `db1bdbe5` and DuckDB 2.0.1.
+The virtual machine has 32 AMD EPYC cores and 128 GiB, and ran nothing else. Every run is shown, and ratios are of medians. No query failed, and all checked answers match DuckDB's.
+
+| Night | Queries | Ours, s | `db1bdbe5`, s | DuckDB, s | Speed-up over `db1bdbe5` | Time over DuckDB's | CPU time over DuckDB's | First result, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Varied | 1,000 | 34.3, 32.2, 33.5 | 52.9, 50.4, 48.5 | 321, 306, 279\* | 1.5 | **0.11** | 0.073 | 12.9, 12.3, 13.5 |
+| Layered | 100 | 31.3, 31.4, 31.2 | 257.1 (one run) | 45.4, 39.2, 31.3 | 8.2 | **0.80** | 0.74 | 20.8, 20.5, 20.7 |
+| Marketplace | 50 | 50.2, 48.9, 45.4 | 90.0, 106.0, 94.9 | 27.6, 31.8, 28.2 | 1.9 | **1.73** | 1.48 | 21.3, 23.4, 19.5 |
+| Securities, which nobody has tuned for | 200 | 27.5, 27.8, 28.4 | 61.6 (one run) | 7.6, 7.5, 7.5 | 2.2 | **3.7** | 2.9 | 14.8, 14.8, 15.2 |
+
+\* Scaled up from DuckDB's time for 40 of the queries, drawn at random. Only those answers were checked. So small a sample is rough: another seed gave DuckDB twice this time.
+
+**Only the varied night reaches twice DuckDB's speed.** The layered night ties with DuckDB's best run, and DuckDB wins the other two. On nights of up to 200 queries, 40% to two thirds of our time passes before the first result.
+[The journal](racing-duckdb.md#the-nights-at-47afb433) has each run's CPU time, and earlier builds' figures.
+
+```
+git worktree add ../db1bdbe5 db1bdbe5
+race="bench/run race --scale 24 --machines 0 --peers duckdb --checkouts ../db1bdbe5 ."
+$race --nights varied --queries 1000 --sample 40 --query-seed 5204 --limit 150
+$race --nights layered --queries 100 --query-seed 5201 --limit 400 --runs 1
+$race --nights marketplace --queries 50 --query-seed 5202 --limit 200
+$race --nights securities --queries 200 --query-seed 5203 --limit 300 --runs 1
+```
+
+Each command with `--runs 1` was followed by the same with `--runs 2` and no `--checkouts`.
+
+The plain triangle over 60 million transfers was timed at `ea479521`, in three turns with DuckDB over the Parquet files, whose count it matches. [The journal](timing-the-narrow-indexes.md) has every run.
+
+| Seconds, in each turn | `ea479521` | `db1bdbe5` | DuckDB |
+|---|--:|--:|--:|
+| The median of five warm runs | 1.98, 1.93, 1.82 | 2.21, 2.01, 1.90 | 12.7, 12.2, 11.6 |
+| The worst of those five | 2.62, 2.46, 2.28 | 2.51, 2.62, 2.67 | |
+| The cold run before them | 10.4, 9.1, 9.4 | 9.4, 10.3, 9.9 | |
+
+```
+./hypercube generate --transfers 60000000 --seed 1 --out DATA
+./hypercube load transfers=DATA/transfers accounts=DATA/accounts devices=DATA/devices
+./hypercube query bench/queries/01-triangle.sql --out OUT --repeat 6 --json
+```
+
+### Against the first baseline
+
+This is [the night of `cf07cd8`](../../bench/BASELINE.md): 200 queries over 6 million transfers on six local machines, with loads beside it. The two commits took three turns, cold, pinned to 8 cores of the same kind of machine.
+In every run all 200 answers match DuckDB's, no query ran twice, and the most that a query shuffled was 1.00 times its estimate.
+
+| | `d99cd332` | `cf07cd8` |
+|---|--:|--:|
+| Seconds | 38.8, 45.6, 45.3 | 185.1, 170.0, 154.3 |
+| **Speed-up, by medians** | **3.75** | |
+| Median of completion, s | 32.1, 39.5, 36.2 | 167.2, 136.8, 135.2 |
+| 95th percentile of completion, s | 37.3, 43.9, 43.5 | 183.2, 167.9, 151.9 |
+| Million rows moved, in each run | 47.9 | 350.7 |
+| Loads beside it | 7, 8, 8 | 34, 29, 25 |
+
+```
+night="taskset -c 0-7 bench/run night --machines 6 --cores 1 --memory 2g --loads-beside --no-pairwise --runs 1"
+$night                                   # in a checkout of cf07cd8
+$night --workload batch --warm-up 0      # in the later one
+```
 
 ## The varied night
 

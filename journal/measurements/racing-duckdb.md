@@ -90,7 +90,7 @@ $race --nights securities --queries 1000 --query-seed 4705 --limit 200 --runs 1
 
 ## The nights at 47afb433
 
-[Performance](../../docs/performance.md#on-one-machine) has the commands, the machine and each run's seconds. These are the same runs' other figures, in order.
+[The earlier figures' page](earlier-figures.md#embedded-nights-and-the-triangle) has the commands, the machine and each run's seconds. These are the same runs' other figures, in order.
 
 | | Varied | Layered | Marketplace | Securities |
 |---|--:|--:|--:|--:|
@@ -115,5 +115,5 @@ DuckDB's join orders for the layered queries, and perhaps for some others, were 
 
 ## The first baseline's night at d99cd332
 
-[Performance](../../docs/performance.md#against-the-first-baseline) has the figures. The host's delay was 1.1%, 0.07% and 0.5% in the runs of `cf07cd8`, and 0.3%, 0.9% and 0.07% in those of `d99cd332`.
+[The earlier figures' page](earlier-figures.md#against-the-first-baseline) has the figures. The host's delay was 1.1%, 0.07% and 0.5% in the runs of `cf07cd8`, and 0.3%, 0.9% and 0.07% in those of `d99cd332`.
 DuckDB took 125.3 s for the 200 queries on the same 8 cores, one after another, in one run. Allow half an hour for the six runs: a run of `cf07cd8` takes about 400 s with its set-up and check.

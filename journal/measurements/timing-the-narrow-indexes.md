@@ -4,7 +4,7 @@ On one machine, `ea479521` is about as fast as `db1bdbe5`. **Its varied night wa
 by 4 to 10%, but its median lies within the older build's range, so we claim no gain.
 
 All runs used the embedded store and default settings, on virtual machines of 32 AMD EPYC cores and 128 GiB that ran nothing else. DuckDB was 2.0.1.
-[Performance](../../docs/performance.md#on-one-machine) has the commands. These runs say nothing of the relays between executors, of a cell that is too large for memory,
+[The earlier figures' page](earlier-figures.md#embedded-nights-and-the-triangle) has the commands. These runs say nothing of the relays between executors, of a cell that is too large for memory,
 or of the vector pipelines, which are off by default. The layered, marketplace and securities nights were not timed at `ea479521`.
 
 ## The varied night
