@@ -122,3 +122,59 @@ This is 1,000 queries over 96 million transfers, on a third virtual machine: `be
 
 By medians the night went from 114.3 to 100.4 s, and the first result from 38.7 to 22.8 s. From there to the end took 76 s in the older build's two calm runs, and takes 73 to 78 s now.
 The CPU time did not fall, and the gateways' rose from 382 to 441 s. The host disturbed the older build's first run.
+
+## The standard race against DuckDB
+
+This is 1,000 queries over 96 million rows, at `04033450`, with the two nights in turn on one virtual machine: `bench/run race --runs 1 --nights NIGHT --peers duckdb --sample 100 --limit 600`. A third turn did not fit.
+
+| Night | Wall, s | CPU, s | Executors | Gateways | First result, s | Layout, s | Spark's tasks | DuckDB: wall and CPU, s | Waited for the host, CPU s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Securities | 195.5 | 5,538 | 4,588 | 730 | 53.3 | 36.3 | 7,025 | 171.2, 5,246 | 39 |
+| Unseen | The whole command was stopped at 780 s | | | | | | | | 57 |
+| Securities | 172.2 | 4,993 | 4,131 | 667 | 42.3 | 27.4 | 7,054 | 158.7, 4,850 | 2 |
+| Unseen | Stopped at 600 | | | | | | | 164.4, 4,852 | 11 |
+
+The 100 sampled securities answers were right in both runs. Ten times the small race's rows and queries cost DuckDB 11 times the CPU time and us 3.8 times, so the ratio falls to 1.1. The goal is 0.5.
+
+**The unseen night did not end,** and none of its answers was checked. Each command used about 19,000 CPU seconds. One more run, of `2978457f` and stopped at 330 s, was watched by its totals alone, so the night is still unread:
+
+| About every 40 s | | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Folders of results | 2 | 5 | 13 | 32 | 38 | 62 | 79 | 104 |
+| The JVMs' CPU time, s | 1,678 | 2,854 | 4,036 | 5,211 | 6,347 | 7,504 | 8,678 | |
+| Of which the collectors' threads | 0 | 61 | 237 | 345 | 420 | 478 | 560 | |
+
+We had guessed at full heaps, or at one last query. But the collectors took 6%, at least 47 GB of memory stayed free, and nine tenths of the results were still missing while 29 cores were busy. The cause is unknown.
+The small night's CPU time after its first result, taken ten times, would fill about 430 s. So growth a little worse than linear would explain the limit, though hardly so few results.
+
+## Less work for the gateway and the compilers
+
+These are small races of `04033450` and `50d5cda0`, in this order on one virtual machine: `bench/run race --small --runs 1 --nights NIGHT --peers duckdb --sample 100`. All 100 sampled answers were right in every run.
+
+| Night | Commit | Wall, s | CPU, s | Executors | Gateways | First result, s | Layout, s | Spark's tasks | DuckDB: wall and CPU, s | Waited for the host, CPU s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Securities | `04033450` | 56.2 | 1,432 | 996 | 345 | 23.5 | 13.4 | 2,156 | 28.6, 488 | 204 |
+| Securities | `50d5cda0` | 50.3 | 1,271 | 936 | 251 | 23.3 | 12.5 | 2,124 | 19.0, 432 | 18 |
+| Unseen | `04033450` | 72.3 | 1,995 | 1,561 | 324 | 27.6 | 19.6 | 2,361 | 18.2, 488 | 4 |
+| Unseen | `50d5cda0` | 64.6 | 1,743 | 1,389 | 250 | 28.4 | 18.6 | 2,344 | 18.5, 495 | 8 |
+| Securities | `04033450` | 52.8 | 1,372 | 942 | 345 | 22.8 | 11.7 | 2,169 | 17.4, 439 | 10 |
+| Securities | `50d5cda0` | 45.7 | 1,178 | 877 | 231 | 20.5 | 11.4 | 2,123 | 18.6, 404 | 1 |
+| Securities | `04033450` | 50.0 | 1,319 | 924 | 319 | 22.7 | 12.6 | 2,171 | 19.9, 430 | 1 |
+| Securities | `50d5cda0` | 46.2 | 1,190 | 892 | 228 | 20.6 | 10.9 | 2,134 | 17.7, 412 | 2 |
+| Unseen | `04033450` | 66.7 | 1,841 | 1,408 | 324 | 27.3 | 20.7 | 2,377 | 17.9, 487 | 2 |
+| Unseen | `50d5cda0` | 62.5 | 1,706 | 1,355 | 250 | 27.6 | 18.4 | 2,359 | 17.9, 486 | 1 |
+
+By medians the securities night went from 52.8 to 46.2 s, and the unseen one from 69.5 to 63.6. The newer build won all five pairs, though the securities' ranges touch, and it always ran second while the machine grew calmer.
+The clear gain is the gateways' CPU time, which fell by a third and by a quarter. The executors' fell by 5 and 8%, which is about the spread between runs.
+No change was timed by itself here. `50d5cda0` still has the digest by words, which `b9e80ab2` took out.
+
+## Graph searches, embedded
+
+One command for each column, at `2978457f`: `bench/run graph --transfers 12e6 --only r`. Each cell has our seconds and DuckDB's, and then the CPU seconds. A cluster was not timed.
+
+| | 32 cores | 8 cores |
+|---|--:|--:|
+| `reach`, 1 start, 6 hops | 1.48, 0.90; 6.96, 7.44 | 1.40, 0.95; 5.62, 4.89 |
+| `reach`, a watchlist, 2 hops | 0.52, 0.21; 2.66, 1.80 | 0.56, 0.27; 1.71, 1.39 |
+| `shortest_paths`, 4 hops | 0.29, 0.31; 2.11, 2.21 | 0.39, 0.30; 1.68, 1.34 |
+| `shortest_paths`, 5 hops | 0.64, 0.60; 2.66, 5.11 | 0.79, 0.90; 2.39, 4.64 |
