@@ -94,6 +94,8 @@ OUTLINES = {
     # Their rounds are in no block.
     **dict.fromkeys(GRAPH, Outline(blocks=0, rounds=0)),
 }
+# Where the tables count as large, a NOT IN is split into a join by its key and one for its NULLs.
+MAGNIFIED_OUTLINES = OUTLINES | {"unlisted": Outline(left_to_spark=("LEFT ANTI", "LEFT ANTI"))}
 # Queries that differ only in a constant, which a night may start from one covering query.
 KIN = {
     f"{name}-{number}": QUERIES[name].replace(constant, other)
@@ -161,8 +163,8 @@ def did_all_that_can_be_done(night):
     return night.complete or night.reply.get("exit") == 1 and lacking == {(UNRULY_ANALYST, "failed")}
 
 
-def outline(name):
-    return OUTLINES.get(name.partition("-")[0], Outline())
+def outline(name, is_magnified=False):
+    return (MAGNIFIED_OUTLINES if is_magnified else OUTLINES).get(name.partition("-")[0], Outline())
 
 
 def file(folder, key, table):

@@ -180,10 +180,12 @@ def explain_gives_the_querys_estimate(case):
 
 def each_block_is_one_counted_round(case):
     """No inner join is left to Spark, and none is left out of the estimate or of the ledger."""
+    settings = case.history.folder / "cluster.conf"
+    is_magnified = settings.exists() and "spark.hypercube.magnify" in settings.read_text()
     for answer in case.answers:
         if answer.name in ("contents", *workload.GRAPH) or not answer.report:
             continue
-        report, expected = answer.report, workload.outline(answer.name)
+        report, expected = answer.report, workload.outline(answer.name, is_magnified)
         estimates, shuffled = block_estimates(report), [ledger["shuffled_rows"] for ledger in report["ledgers"]]
         left_to_spark = tuple(sorted(join.partition(" JOIN")[0] for join in report["fallbacks"]))
         if (found := workload.Outline(len(estimates), report["shuffle_rounds"], left_to_spark)) != expected:
