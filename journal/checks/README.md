@@ -6,6 +6,7 @@ How the promises were tested, and what each check found.
 - [Chance failures](chance-failures.md)
 - [The check after the bug round](check-after-the-bug-round.md)
 - [The check of changes, stages and shards](check-of-changes-and-shards.md)
+- [The check of every feature at once](check-of-every-feature-at-once.md)
 - [A record of power losses, backups and drains](check-of-power-losses-and-backups.md)
 - [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
 - [The check of takeovers](check-of-takeovers.md)
