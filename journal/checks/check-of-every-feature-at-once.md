@@ -2,7 +2,7 @@
 
 A tester who wrote none of the engine held two records of commit `50d5cda0`, with 165 faults, against [the promises](../../faults/PROMISES.md).
 **No load was lost, no answer was wrong or partial, and nothing hung. P24 broke in a small way, and P19 and P39 as before.**
-Two changes to the product came after that commit and were not struck: `b9c3dbe0`, to the headers of CSV files, and `b9e80ab2`, which takes a faster digest of strings out again.
+Later changes to the product were not struck: `b9c3dbe0`, to the headers of CSV files; `b9e80ab2`, which takes a faster digest of strings out again; and `6d8bb8fd`, which only adds parentheses to a call.
 
 ## Method
 
