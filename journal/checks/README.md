@@ -40,6 +40,7 @@ How the promises were tested, and what each check found.
 - [Does Spark serve added files to a peer that has not logged in?](unauthenticated-streams.md)
 - [A check of the new writes, splits and clients](writes-and-clients.md)
 - [A check of stored functions, questions about the graph, and sweeps](functions-graphs-and-sweeps.md)
+- [Older stores, the older tutorial, and the reproductions](older-stores-and-reproductions.md)
 - [A check of vector statements, busy keys, sliding frames and packed folds](pairs-frames-and-folds.md)
 - [Faults at the moments of a wide job, and between a change's readings](moments-of-a-wide-job.md)
 - [Trying to break saved shards](saved-shards.md)

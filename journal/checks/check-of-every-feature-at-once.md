@@ -40,11 +40,11 @@ One gap was found by reading: a night's result that vanished after it was publis
 ## What broke
 
 - **P24:** `CALL lay_out()` failed twice with `[FAILED] The layout could not be built`, when executors were lost during its building. That code does not say to try again.
-  Both met several faults. It was found by reading the failures, since the checker holds only queries to P24. It is not fixed, and has no test yet.
+  Both met several faults. It was found by reading the failures, since the checker holds only queries to P24. It is the known issue `lay-out-fails-without-code`.
 - **P39, and so P19:** one lone query failed with `SLACK_EXHAUSTED` when two executors died within seconds. So did one run in a night, which ran it again. P28 grants that and P39 does not, and the checker excuses it.
 
 The checker's first verdict on the first record had six findings against P33, all false. With magnified tables, a `NOT IN` is split into two anti joins by design, where the check expected one.
-It now expects exactly two on a magnified cluster, and one elsewhere as before. Nobody else has read that change. With it, both records pass all 50 checks.
+It now expects exactly two on a magnified cluster, and one elsewhere as before. A second reader found that as strict, and found the split in `ScreensByKey`. With it, both records pass all 50 checks.
 
 The rows shuffled were at most 1.38 times the estimate. Only 22 queries met the loss of one worker alone, and none of them failed. Five of 13 named nights were taken over.
 The slowest query took 206 s, and the slowest recovery 172 s.
