@@ -44,3 +44,8 @@ The test now asks Spark which executor holds the kept rows, and kills that one b
 
 We then read every other marked test for chance. `UnreadableInputTest` looked once at where Spark put two tasks, and would have passed had both gone to the healthy executor. It now asks until the cut-off one gets work.
 The others run in one process, or fail by a size, a setting or a state that they set up themselves.
+
+## A stack that was nearly large enough
+
+`VariantBytesTest` once overflowed its stack in Spark's `toJson`, on the deepest `VARIANT` that we accept. Spark recurses for each level, and we take the chance to lie in the frames' sizes, which depend on what the JVM has compiled by then.
+The test now gives Spark a stack of 64 MiB, so it no longer claims that a default one is enough. A query that prints so deep a value can fail in the same way. We kept the limit, since a lower one would refuse values that are stored already.

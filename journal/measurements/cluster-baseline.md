@@ -179,5 +179,7 @@ One command for each column, at `2978457f`: `bench/run graph --transfers 12e6 --
 | `shortest_paths`, 4 hops | 0.29, 0.31; 2.11, 2.21 | 0.39, 0.30; 1.68, 1.34 |
 | `shortest_paths`, 5 hops | 0.64, 0.60; 2.66, 5.11 | 0.79, 0.90; 2.39, 4.64 |
 
+## Why the standard unseen night does not end
+
 With a quarter of the executors' heap, which gives the standard race's rows for each GB, the small unseen night of `ff5387f2` still ended, on a busy machine, with 1,254 s of the executors' CPU time.
 So we suspect a threshold in rows, and not memory. A try with `magnify=16` at scale 6 was stopped too early to tell.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayUtils;
@@ -62,15 +63,18 @@ class VariantBytesTest {
         assertFalse(VariantBytes.areWellFormed(large));
     }
 
+    /** Spark recurses, and whether that fits a default stack depends on what the JVM has compiled by then. */
     @Test
-    void sparkCanReadTheDeepestValueThatPasses() throws IOException {
+    void sparkCanReadTheDeepestValueThatPassesOnALargeStack() throws Exception {
         VariantVal deepest = parsed("7");
         for (int level = 0; level < VariantBytes.MOST_LEVELS; level++) {
             deepest = inAnArray(deepest);
         }
         assertTrue(VariantBytes.areWellFormed(deepest));
-        assertEquals(
-                2 * VariantBytes.MOST_LEVELS + 1, deepest.toJson(ZoneOffset.UTC).length());
+        VariantVal value = deepest;
+        var json = new FutureTask<>(() -> value.toJson(ZoneOffset.UTC));
+        new Thread(null, json, "large-stack", 64L << 20).start();
+        assertEquals(2 * VariantBytes.MOST_LEVELS + 1, json.get().length());
         assertFalse(VariantBytes.areWellFormed(inAnArray(deepest)));
     }
 
