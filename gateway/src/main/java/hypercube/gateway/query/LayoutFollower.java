@@ -222,11 +222,8 @@ public final class LayoutFollower {
         VersionPin pin = store().pin(wanted.version);
         try (pin) {
             var started = new CompletableFuture<Optional<CompletableFuture<Void>>>();
-            // A scan is bound to a version when it is planned, and another may have been published by now.
             QueryLifecycle.onlyPlanning(
-                    session.sparkContext(),
-                    () -> started.complete(session.withActive(
-                            () -> VersionCatalog.reading(pin, () -> wanted.layout.build(takesInAppends)))));
+                    session.sparkContext(), () -> started.complete(wanted.layout.build(takesInAppends)));
             started.join().ifPresentOrElse(this::await, () -> BackgroundThreads.pause(BETWEEN_LOOKS.multipliedBy(10)));
             pacing.rebuilt(start);
             if (isForAppends && started.join().isPresent()) {

@@ -116,6 +116,34 @@ class StandingLayoutTest {
         assertEquals(latest(), layOut().getLong(0));
     }
 
+    /** The follower is the first to ask which rows each version has beyond the layout's. */
+    @Test
+    void anOlderVersionBesideUnmergedAppendsHasItsOwnRows() {
+        layoutRowsOfANight(PATHS);
+        LayoutDesign design = store().layoutDesign().orElseThrow();
+        long[] versions = new long[3];
+        for (int at = 0; at < versions.length; at++) {
+            sql(
+                    at < 2
+                            ? "INSERT INTO hops VALUES (%d, 5, 2)".formatted(70_000 + at)
+                            : "UPDATE hops SET dst = 9 WHERE id = 70001");
+            versions[at] = latest();
+            var followed = new StandingLayout(
+                    session,
+                    design,
+                    name -> Optional.of(session.table(name).queryExecution().analyzed()));
+            assertTrue(followed.hasAppends());
+        }
+        var lookup = "SELECT a.id, a.dst FROM hops %s a JOIN accounts c ON c.id = a.src WHERE c.risk = 5";
+        for (long version : versions) {
+            String older = lookup.formatted("VERSION AS OF " + version);
+            assertEquals(Set.copyOf(pairwise(older)), Set.copyOf(sql(older)), older);
+            assertTrue(readsLayout(older));
+        }
+        sql("CALL rollback(%d)".formatted(versions[1]));
+        assertEquals(Set.copyOf(pairwise(lookup.formatted(""))), Set.copyOf(sql(lookup.formatted(""))));
+    }
+
     @Test
     void anAppendOfNoRowsLeavesTheLayoutInUse() {
         layoutRowsOfANight(PATHS);

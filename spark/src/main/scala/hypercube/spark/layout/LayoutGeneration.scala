@@ -445,10 +445,7 @@ private[spark] final class LayoutGeneration(
   /** The summary and the sample of one of the tables that the members have built. */
   private def describe(copies: TableCopies, built: Seq[BuiltLayout], table: Int) = {
     val summary = built.map(_.tables(table)).reduce(_.and(_))
-    if (summary.rows != copies.table.rows) {
-      throw new IllegalStateException(
-        s"A scan of ${copies.table.name} gave ${summary.rows} of ${copies.table.rows} rows")
-    }
+    if (summary.rows != copies.table.rows) throw new MiscountedRowsException(copies.table, summary.rows)
     val blocks = built.flatMap(_.samples(table)).map(TileBlock.of(_, 0))
     summary -> TileBlockReader.read(blocks.asJava, copies.columns.indices.toArray, 0)
   }

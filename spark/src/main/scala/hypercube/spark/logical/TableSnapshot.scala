@@ -1,11 +1,14 @@
 package hypercube.spark.logical
 
+import scala.jdk.CollectionConverters._
+
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.connector.catalog.Table
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.{StructField, StructType}
+import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
 /**
  * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
@@ -15,7 +18,7 @@ import org.apache.spark.sql.types.{StructField, StructType}
  * Rows that a query computes and stores are such a table too, for that query. Their number is a guess until then.
  *
  * @param columns the table's own, and last its [[RowOrigins]] if it has them
- * @param relation none for computed rows
+ * @param relation reads exactly these rows, whichever query plans it. None for computed rows
  */
 final case class TableSnapshot(id: String, rows: Long)(
     val columns: Seq[Attribute],
@@ -34,6 +37,9 @@ final case class TableSnapshot(id: String, rows: Long)(
 
 object TableSnapshot {
   private val Rows: String = "hypercube.rows"
+
+  /** The option of a relation that keeps its table. A store gives any other relation the table of its query's version. */
+  val Bound: String = "hypercube.bound-to"
 
   /** The rows of a table that tells them. One that a statement is changing does, although it is no snapshot. */
   def statedRows(plan: LogicalPlan): Option[Long] = plan match {
@@ -54,7 +60,17 @@ object TableSnapshot {
         rows <- Option(properties.get(Rows))
         columns = relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
         if columns.size == relation.table.columns.length
-      } yield TableSnapshot(id, rows.toLong)(columns ++ origins.map(_._2), Some(origins.fold(relation)(_._1)))
+      } yield TableSnapshot(id, rows.toLong)(
+        columns ++ origins.map(_._2),
+        Some(bound(origins.fold(relation)(_._1), id)))
     case _ => None
   }
+
+  /** Layouts and statistics are kept by the id, and outlive the query that first read the relation. */
+  private def bound(relation: DataSourceV2Relation, id: String): DataSourceV2Relation =
+    if (relation.options.containsKey(Bound)) relation
+    else {
+      val options = relation.options.asCaseSensitiveMap.asScala.toMap + (Bound -> id)
+      relation.copy(options = new CaseInsensitiveStringMap(options.asJava))
+    }
 }

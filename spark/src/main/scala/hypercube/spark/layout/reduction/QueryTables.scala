@@ -12,6 +12,7 @@ import hypercube.spark.layout.{
   LayoutDefinition,
   LayoutDesigner,
   LayoutGeneration,
+  MiscountedRowsException,
   TableCensus,
   TableCopies,
   TemporaryTable
@@ -109,13 +110,17 @@ private[spark] object QueryTables {
     }
   }
 
-  /** The loss of the layout is thrown, and any other failure is the reason for doing without the table. */
+  /** A wrong count or the loss of the layout is thrown. Any other failure is the reason for doing without the table. */
   private def layOut(table: TemporaryTable, generation: LayoutGeneration, listener: QueryListener) =
     try {
       val added = table.on(generation).get()
       added.reportTo(listener)
       Right(added)
     } catch {
-      case failed: ExecutionException if !Reduction.isLoss(failed.getCause) => Left(failed.getCause.getMessage)
+      case failed: ExecutionException if !Reduction.isLoss(failed.getCause) =>
+        failed.getCause match {
+          case miscounted: MiscountedRowsException => throw miscounted
+          case other => Left(other.getMessage)
+        }
     }
 }
