@@ -22,8 +22,8 @@ import org.apache.spark.sql.types.StructType;
 /**
  * What one statement does to one table, from the version that it read until it is published. The table must then be as
  * the statement found it, but for three cases. Inserted rows go on top of any others. A {@link Compaction} applies to the
- * files that are left. And a statement that looks at one row
- * at a time keeps its work when rows have been appended meanwhile, and is run again over just those.
+ * files that are left. And a statement whose outcome for a row depends on that row
+ * alone keeps its work when rows have been appended meanwhile, and is run again over just those.
  */
 public final class TableDraft {
     /** What one analyst may keep. */
@@ -51,6 +51,7 @@ public final class TableDraft {
     private Optional<Compaction> compaction = Optional.empty();
     private Effect effect = Effect.NONE;
     private boolean joins;
+    private boolean mayDifferInAnotherRun;
     private Optional<TableChangeSummary> summary = Optional.empty();
 
     TableDraft(VersionPublisher publisher, LoadTransaction transaction, TableName name) {
@@ -81,6 +82,11 @@ public final class TableDraft {
     /** Notes that the statement has a join or a subquery, which may mix the rows of its files. */
     public void markJoin() {
         joins = true;
+    }
+
+    /** Notes that another run of the statement might treat the same row differently, as one that reads the clock does. */
+    public void markUnrepeatable() {
+        mayDifferInAnotherRun = true;
     }
 
     public boolean joins() {
@@ -142,7 +148,7 @@ public final class TableDraft {
     /** Begins a run of the statement over a version's tables. */
     void startAt(Map<String, Snapshot> tables) throws IOException {
         Optional<SnapshotContents> now = contentsIn(tables);
-        if (!(effect == Effect.REWRITE && !joins && hasOnlyGrown(now))) {
+        if (!(effect == Effect.REWRITE && !joins && !mayDifferInAnotherRun && hasOnlyGrown(now))) {
             examined.clear();
             removed.clear();
             added.clear();

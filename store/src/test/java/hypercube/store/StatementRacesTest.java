@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rival acts after a statement has run, and before it publishes. */
@@ -57,6 +58,24 @@ class StatementRacesTest {
                         .filter(file -> file.contains(saved.version().load()))
                         .allMatch(written::contains),
                 "no file was written twice");
+    }
+
+    /** The table has two rows, and a third is appended during the first run. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "monotonically_increasing_id(); 3",
+                "rand(7) * 1e9; 3",
+                "unix_micros(current_timestamp()) % 1000000000; 1",
+                "unix_micros(CAST('now' AS TIMESTAMP)) % 1000000000; 1"
+            })
+    void anOvertakenUpdateGivesWhatOneRunWould(String value, int distinct) {
+        race(
+                "UPDATE t SET n = CAST(%s AS BIGINT) %% 2000000011".formatted(value),
+                1,
+                () -> it.append("t=" + it.csv("k,n\n3,0\n")));
+        assertEquals(List.of("[3,%d]".formatted(distinct)), it.rows("SELECT count(*), count(DISTINCT n) FROM t"));
     }
 
     @Test

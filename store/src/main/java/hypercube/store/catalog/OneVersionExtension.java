@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.spark.logical.TableSnapshot;
 import hypercube.store.TableDraft;
 import hypercube.store.version.LoadVersion;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.expressions.MetadataAttribute;
+import org.apache.spark.sql.catalyst.optimizer.SpecialDatetimeValues;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Transpose;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -28,7 +30,7 @@ import scala.runtime.BoxedUnit;
  */
 public final class OneVersionExtension implements SparkSessionExtensionsProvider {
     /** Marks a relation as bound, so that planning a part of a running query again cannot move it on. */
-    private static final String BOUND = "hypercube.bound-to";
+    private static final String BOUND = TableSnapshot.Bound();
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
@@ -65,6 +67,12 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         private static void describe(LogicalPlan plan, TableDraft draft) {
             if (plan.containsPattern(TreePattern.PLAN_EXPRESSION())) {
                 draft.markJoin();
+            }
+            if (!plan.deterministic()
+                    || plan.containsPattern(TreePattern.CURRENT_LIKE())
+                    || plan.containsPattern(TreePattern.VARIABLE_REFERENCE())
+                    || !SpecialDatetimeValues.apply(plan).fastEquals(plan)) {
+                draft.markUnrepeatable();
             }
             plan.foreachWithSubqueries(operator -> {
                 if (operator instanceof DataSourceV2Relation relation

@@ -174,7 +174,10 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
 
     /** Empty if there is no such function, and also if the reader may not know of it. */
     public Optional<StoredFunction> function(Identifier identifier) {
-        return function(names(version()), identifier);
+        Optional<StoredFunction> found = function(names(version()), identifier);
+        // A change that runs again does so over a later version, whose function of this name may be another.
+        draft().filter(any -> found.isPresent()).ifPresent(TableDraft::markUnrepeatable);
+        return found;
     }
 
     /** For whom this thread reads. Empty for an operator. */
