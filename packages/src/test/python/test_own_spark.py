@@ -260,6 +260,25 @@ def test_the_sites_own_statements_keep_their_parameters_and_variables(installed,
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
 
 
+def test_a_write_has_the_safe_committer_unless_the_site_chose_one(installed: Path, tmp_path: Path) -> None:
+    script = """
+        import hypercube, pyspark.sql, pytest
+        def start(settings):
+            builder = pyspark.sql.SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false")
+            return hypercube.configure(builder.config(map=settings)).getOrCreate()
+        protocol = "spark.sql.sources.commitProtocolClass"
+        spark = start({})
+        spark.range(3).write.parquet("out")
+        with pytest.raises(Exception, match="bad row"):
+            spark.range(3).selectExpr("int(raise_error('bad row'))").write.mode("overwrite").parquet("out")
+        assert spark.read.parquet("out").count() == 3
+        spark.stop()
+        spark = start({"spark.hadoop.fs.s3a.committer.name": "magic"})
+        assert "StagedWrites" not in spark.conf.get(protocol)
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
+
+
 def test_an_rdds_random_split_reads_sorted_partitions(installed: Path, tmp_path: Path) -> None:
     script = """
         import hypercube, pyspark.sql

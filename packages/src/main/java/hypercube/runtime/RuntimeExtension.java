@@ -2,6 +2,9 @@ package hypercube.runtime;
 
 import hypercube.gateway.sql.GuestDriver;
 import hypercube.spark.SupportedSpark;
+import hypercube.spark.fixes.StagedWrites;
+import java.util.Optional;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import scala.runtime.BoxedUnit;
@@ -14,6 +17,7 @@ public final class RuntimeExtension implements SparkSessionExtensionsProvider {
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         SupportedSpark.require();
+        Optional.ofNullable(SparkEnv.get()).ifPresent(spark -> StagedWrites.makeDefaultIn(spark.conf()));
         GuestDriver.install(extensions);
         return BoxedUnit.UNIT;
     }

@@ -99,6 +99,34 @@ class RepeatedWritesTest {
         assertTrue(new File(crashed, "_SUCCESS").exists());
     }
 
+    /** One task writes both hours from 01:00 of the night that the clocks go back. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "timestamp_seconds(1792886400 + id DIV 50 * 3600)",
+                "if(id < 50, NULL, '__HIVE_DEFAULT_PARTITION__')",
+                "rint(if(id % 2 = 0, 0.1D, -0.1D))"
+            })
+    void partitionsThatShareAFolderKeepAllTheirRows(String value) {
+        var london = spark.newSession();
+        london.conf().set("spark.sql.session.timeZone", "Europe/London");
+        String folder = out + "/new";
+        for (int writes = 1; writes <= 2; writes++) {
+            london.range(0, 100, 1, 1)
+                    .selectExpr("id", value + " AS part")
+                    .write()
+                    .mode("append")
+                    .partitionBy("part")
+                    .parquet(folder);
+            assertEquals(
+                    100L * writes,
+                    london.read()
+                            .schema("id BIGINT, part STRING")
+                            .parquet(folder)
+                            .count());
+        }
+    }
+
     @Test
     void aWriteLosesNothingWhenAnotherIsCancelled() {
         String protocol = spark.sessionState().conf().fileCommitProtocolClass();

@@ -1,8 +1,10 @@
 package hypercube.spark.fixes
 
 import java.io.{FileNotFoundException, IOException}
+import java.util.Locale
 import java.util.concurrent.TimeUnit.{MILLISECONDS, SECONDS}
 
+import scala.collection.mutable
 import scala.concurrent.duration.DurationLong
 import scala.util.Try
 
@@ -10,8 +12,10 @@ import hypercube.spark.fixes.OutputFiles.{checksumOf, child}
 import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
+import org.apache.spark.SparkConf
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec, HadoopMapReduceCommitProtocol}
+import org.apache.spark.sql.internal.SQLConf
 
 /**
  * Has a DataFrame's `write` publish exactly the files that its tasks have reported, and all of them or none.
@@ -33,12 +37,26 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   @transient override protected lazy val stagingDir: Path = child(ownFolder, WriteLog.StagedFiles)
 
+  /** The names that this task has given out in each folder. */
+  @transient private lazy val named = mutable.Map.empty[(String, FileNameSpec), Int]
+
   /** It is given no file. */
   override protected def setupCommitter(task: TaskAttemptContext): OutputCommitter =
     new FileOutputCommitter(ownFolder, task)
 
   override def newTaskTempFile(task: TaskAttemptContext, partition: Option[String], name: FileNameSpec): String =
     newTaskTempFileAbsPath(task, partition.fold(path)(new Path(path, _).toString), name)
+
+  /** Two partitions can have one folder, as the two hours from 01:00 do on the night that the clocks go back. */
+  override def newTaskTempFileAbsPath(task: TaskAttemptContext, folder: String, name: FileNameSpec): String = {
+    val place = (new Path(folder).toUri.getPath.toLowerCase(Locale.ROOT), name)
+    val earlier = named.getOrElse(place, 0)
+    named(place) = earlier + 1
+    super.newTaskTempFileAbsPath(
+      task,
+      folder,
+      if (earlier == 0) name else name.copy(suffix = s"-$earlier${name.suffix}"))
+  }
 
   override def deleteWithJob(disk: FileSystem, target: Path, recursive: Boolean): Boolean = {
     overwritten += target
@@ -102,6 +120,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     }
     requireStarted(files)
     reported.map(_._2).find(file => !present(file.getName)).foreach(failAsDeleted)
+    for (shared <- reported.groupBy(_._1).collectFirst { case (target, sources) if sources.size > 1 => target })
+      throw new IOException(s"Several files of this write are named $shared, so it has published nothing.")
     val checksums = reported.map { case (target, source) => checksumOf(target) -> checksumOf(source) }
     (reported ++ checksums.filter(pair => present(pair._2.getName))).toMap
   }
@@ -147,6 +167,18 @@ object StagedWrites {
 
   /** Begins the name of a file that fails a folder's readers until a write has made it whole. */
   val MarkerPrefix: String = WriteMarker.PREFIX
+
+  private val CommitterSettings = Seq(
+    SQLConf.FILE_COMMIT_PROTOCOL_CLASS.key,
+    SQLConf.OUTPUT_COMMITTER_CLASS.key,
+    SQLConf.PARQUET_OUTPUT_COMMITTER_CLASS.key,
+    "spark.hadoop.fs.s3a.committer.name"
+  )
+
+  /** Makes this the committer of the sessions that start from now on, unless the settings choose one. */
+  def makeDefaultIn(conf: SparkConf): Unit =
+    if (!CommitterSettings.exists(conf.contains))
+      conf.set(SQLConf.FILE_COMMIT_PROTOCOL_CLASS.key, classOf[StagedWrites].getName)
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"

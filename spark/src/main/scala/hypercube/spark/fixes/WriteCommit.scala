@@ -1,6 +1,7 @@
 package hypercube.spark.fixes
 
 import java.io.IOException
+import java.nio.file.AccessDeniedException
 import java.util.concurrent.ThreadLocalRandom
 
 import scala.concurrent.duration.{Deadline, DurationInt, FiniteDuration}
@@ -48,6 +49,7 @@ private[fixes] final class WriteCommit(
       val changes = plan()
       val markers = log.storePlan(changes, marksSuccess)
       changes.filter(_.markers(id).nonEmpty).foreach(moveIn(_, markers))
+      syncWaysToNewFiles()
       beforeCommit()
       if (!log.hasClaim) throw new IOException(s"The claim in ${log.folder} has been deleted.")
       mayBeCommitted = true
@@ -153,6 +155,7 @@ private[fixes] final class WriteCommit(
     for (marker <- change.markers(id)) {
       files.createFolder(marker.getParent)
       files.move(markers(marker), marker)
+      files.sync(marker.getParent)
     }
     for (file <- change.added.map(child(change.folder, _))) {
       files.move(staged(file), file)
@@ -160,6 +163,14 @@ private[fixes] final class WriteCommit(
       step()
     }
     files.sync(change.folder)
+    step()
+  }
+
+  /** Any folder above a new file may be new too, and outlasts a power cut only once its parent is synced. */
+  private def syncWaysToNewFiles(): Unit = for (folder <- added.keySet.flatMap(upwardsFrom(_).tail)) {
+    // A folder that may not be read is not one that this write has made.
+    try files.sync(folder)
+    catch { case _: AccessDeniedException => }
     step()
   }
 

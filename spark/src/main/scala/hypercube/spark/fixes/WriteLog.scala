@@ -113,11 +113,18 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
       files.delete(child(change.folder, name))
       afterStep()
     }
+    // After a power cut, no deleted file may be back without its marker, and no marker without the plan.
+    def syncMarked(): Unit = for (change <- marked) {
+      files.sync(change.folder)
+      afterStep()
+    }
+    syncMarked()
     for (change <- marked; marker <- change.markers(id).reverse) {
       files.delete(marker)
       if (marker.getParent != change.folder) files.deleteIfEmpty(marker.getParent)
       afterStep()
     }
+    syncMarked()
   }
 
   /** Puts back the mark that [[storePlan]] has taken away, unless there is a newer one. */
