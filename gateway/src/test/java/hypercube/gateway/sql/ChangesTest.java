@@ -8,12 +8,16 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.PublishConditions;
+import hypercube.store.TableName;
+import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -21,6 +25,8 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.SparkSqlParser;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.unsafe.types.VariantVal;
 import org.apache.spark.util.TaskCompletionListener;
@@ -85,6 +91,39 @@ class ChangesTest {
         rows("CREATE FUNCTION uncompacted(n INT) RETURN n");
         assertRefused(ErrorCode.BAD_OPTION, "that of a table", "CALL compact('uncompacted')");
         rows("DROP FUNCTION uncompacted");
+    }
+
+    @Test
+    void anOvertakenUpdateCallsOneDefinitionOfItsFunction() {
+        rows("CREATE FUNCTION fee_of(id BIGINT) RETURN 1");
+        var runs = new AtomicLong();
+        VersionCatalog.of(session).change(TableName.parse("t"), PublishConditions.NONE, draft -> {
+            SparkInternals.carryOut(
+                    (org.apache.spark.sql.classic.SparkSession) session, parsed("UPDATE t SET day = fee_of(id)"));
+            if (runs.getAndIncrement() == 0) {
+                CompletableFuture.runAsync(() -> {
+                            rows("CREATE OR REPLACE FUNCTION fee_of(id BIGINT) RETURN 2");
+                            rows("INSERT INTO t VALUES (12, 0, 'new')");
+                        })
+                        .join();
+            }
+        });
+        rows("DROP FUNCTION fee_of");
+        assertEquals("[2,13]", rows("SELECT day, count(*) FROM t GROUP BY day"));
+    }
+
+    private static LogicalPlan parsed(String sql) {
+        return new SparkSqlParser().parsePlan(sql);
+    }
+
+    @Test
+    void aTextColumnGetsFromEachRowOfAListWhatThatRowAloneWouldGive() {
+        rows("INSERT INTO t VALUES (20, 3, 17), (21, 3, 2.5D), (22, 3, 0.125), (23, 3, 'A18'), (24, 3, DEFAULT)");
+        rows("INSERT INTO t (NOTE, id) VALUES (DATE '2026-03-01', 25), (TIMESTAMP '2026-03-01 10:00', abs(26))");
+        assertEquals(
+                "[20,17] [21,2.5] [22,0.125] [23,A18] [24,null] [25,2026-03-01] [26,2026-03-01 10:00:00]",
+                rows("SELECT id, note FROM t WHERE id >= 20"));
+        assertRefused(ErrorCode.BAD_SQL, "safely", "INSERT INTO t VALUES (1, 1, array(1)), (2, 2, array(2))");
     }
 
     @Test
