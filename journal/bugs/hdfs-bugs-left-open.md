@@ -4,6 +4,8 @@
 
 ## damage-report-reaches-no-namenode
 
+The first option below [was built later](damage-report-reaches-no-namenode.md).
+
 `DamagedReplicaRemoverTest.damageThatAReaderFindsWhileNoNameNodeRunsIsRemembered` shows it. The reader gets the right bytes from another copy, and `DFSClient` drops its report after the last try.
 A DataNode keeps trying with its own reports, but a reader never tells it of damage.
 

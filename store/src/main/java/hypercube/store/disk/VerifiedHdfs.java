@@ -7,11 +7,11 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Options.ChecksumOpt;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.DamageReportingHdfs;
 import org.apache.hadoop.util.Progressable;
 
 /** HDFS for writers that are not ours, such as Spark's: each file that they create is synced, and a {@link VerifiedOutput}. */
-public class VerifiedHdfs extends DistributedFileSystem {
+public class VerifiedHdfs extends DamageReportingHdfs {
     /** The shorter forms of {@code create} all end here. */
     @Override
     public FSDataOutputStream create(

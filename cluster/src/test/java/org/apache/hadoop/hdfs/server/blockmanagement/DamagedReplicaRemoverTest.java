@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import hypercube.testing.KnownIssue;
+import hypercube.store.disk.VerifiedHdfs;
 import hypercube.testing.ReservedPorts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ class DamagedReplicaRemoverTest {
     private boolean scansCopies = true;
     private boolean runsPlugin = true;
     private String address = ANY_PORT;
+    private List<Integer> dataPorts = List.of();
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
@@ -275,15 +278,17 @@ class DamagedReplicaRemoverTest {
     }
 
     @Test
-    @KnownIssue(name = "damage-report-reaches-no-namenode", failsWith = "the damaged copy does not count")
     void damageThatAReaderFindsWhileNoNameNodeRunsIsRemembered() throws Exception {
         stop();
         scansCopies = false;
         address = "127.0.0.1:" + ReservedPorts.take();
+        dataPorts = List.of(ReservedPorts.take(), ReservedPorts.take(), ReservedPorts.take());
         start();
         Configuration impatient = settings();
         impatient.setInt("ipc.client.connect.max.retries", 0);
-        try (DFSClient client = new DFSClient(namenode.getNameNodeAddress(), impatient)) {
+        try (VerifiedHdfs hdfs = new VerifiedHdfs()) {
+            hdfs.initialize(URI.create("hdfs://" + address), impatient);
+            DFSClient client = hdfs.getClient();
             String name = writeThreeCopies(client).getBlockName();
             Path damaged;
             try (DFSInputStream file = client.open("/file")) {
@@ -299,8 +304,16 @@ class DamagedReplicaRemoverTest {
             stop();
 
             start();
+            await("the repair", PATIENCE, () -> isSound(damaged));
             await("three copies beyond doubt", PATIENCE, () -> doubtedCopies() == 0 && goodCopies(client) == 3);
-            assertArrayEquals(bytes, Files.readAllBytes(damaged), "the damaged copy does not count");
+        }
+    }
+
+    private boolean isSound(Path copy) throws IOException {
+        try {
+            return Arrays.equals(bytes, Files.readAllBytes(copy));
+        } catch (NoSuchFileException beingReplaced) {
+            return false;
         }
     }
 
@@ -425,6 +438,9 @@ class DamagedReplicaRemoverTest {
                 "hdfs://127.0.0.1:" + namenode.getNameNodeAddress().getPort());
         settings.set(
                 "dfs.datanode.data.dir", folder.resolve("datanode" + i).toUri().toString());
+        if (!dataPorts.isEmpty()) {
+            settings.set("dfs.datanode.address", "127.0.0.1:" + dataPorts.get(i));
+        }
         datanodes.add(DataNode.createDataNode(null, settings));
     }
 
