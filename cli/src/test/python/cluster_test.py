@@ -25,13 +25,14 @@ from pyspark.errors import PySparkException
 
 
 class OnACluster(unittest.TestCase):
+    SIZE = ("--machines=4", "--cores=2")
     SETTINGS = ()
 
     @classmethod
     def setUpClass(cls):
         cls.cluster = LocalCluster(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hypercube-")))
         cls.addClassCleanup(cls.cluster.run, "down")
-        cls.cluster.up("--machines=4", "--cores=2", "--memory=512m", "--set=gateway.memory=1g", *cls.SETTINGS)
+        cls.cluster.up(*cls.SIZE, "--memory=512m", "--set=gateway.memory=1g", *cls.SETTINGS)
         with cls.cluster.session() as spark:
             cls.cluster.append(spark)
 
@@ -119,6 +120,27 @@ class EmptyDisks(OnACluster):
             self.assertTrue(self.cluster.run("status", "--wait")["whole"])
             self.cluster.read_every_version(spark)
         self.assertEqual(before, coordinators())
+
+
+class LeavingTheStorage(OnACluster):
+    SIZE = ("--machines=6", "--cores=1")
+    SETTINGS = ("--set=storage=m[1-3]", "--set=workers=m[4-6]")
+
+    def test_machines_that_the_file_no_longer_names_serve_their_blocks_until_they_are_drained(self):
+        def datanodes():
+            return sorted(one["machine"] for one in self.cluster.processes(role="datanode"))
+
+        def is_marked(machine):
+            return (self.cluster.disk(machine) / "datanode" / "drained").exists()
+
+        self.cluster.run("down")
+        self.cluster.up("--set=storage=m[4-6]")
+        self.load_and_read()
+        self.cluster.wait_until(lambda: all(map(is_marked, ("m1", "m2", "m3"))))
+        self.cluster.run("down")
+        self.cluster.up()
+        self.assertEqual(["m4", "m5", "m6"], datanodes())
+        self.read()
 
 
 class OldDisksAndSilence(OnACluster):

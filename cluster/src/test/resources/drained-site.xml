@@ -1,6 +1,6 @@
 <configuration>
   <property>
-    <name>dfs.hosts.exclude</name>
+    <name>hypercube.storing-hosts</name>
     <value>${hypercube.test.drained}</value>
   </property>
   <property>

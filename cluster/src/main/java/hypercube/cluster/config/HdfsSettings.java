@@ -30,6 +30,9 @@ public final class HdfsSettings {
     /** The same among a NameNode's settings. It is empty if no loss has been accepted. */
     public static final String ACCEPTED_LOSSES = "hypercube.accepted-losses";
 
+    /** The NameNode's setting that names {@link #storingList}. */
+    public static final String STORING_LIST = "hypercube.storing-hosts";
+
     private static final String LOG_SUFFIX = "${env." + LOG_SUFFIX_VARIABLE + ":-}";
 
     private static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
@@ -104,9 +107,9 @@ public final class HdfsSettings {
         return of(context, DaemonRole.NODE).addTo(new Configuration());
     }
 
-    /** The file in which a NameNode finds the DataNodes that it is to decommission. */
-    public static Path drainedList(NodeContext context) {
-        return context.folders().root().resolve("drained-datanodes");
+    /** The file in which a NameNode finds the hosts that may store blocks. */
+    public static Path storingList(NodeContext context) {
+        return context.folders().root().resolve("storing-hosts");
     }
 
     private static void nameTheNameNodes(ClusterSpec spec, DaemonSettings settings) {
@@ -150,7 +153,8 @@ public final class HdfsSettings {
                 .set("dfs.journalnode.http-address", context.endpoint(Port.JOURNAL_WEB))
                 .set("dfs.journalnode.http-bind-host", context.machine().address())
                 .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
-                .set("dfs.hosts.exclude", drainedList(context))
+                .set("dfs.namenode.hosts.provider.classname", BLOCKS_PACKAGE + "StoringHosts")
+                .set(STORING_LIST, storingList(context))
                 // A handler waits for the journals in each call.
                 .set("dfs.namenode.handler.count", 32 + spec.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)

@@ -40,9 +40,13 @@ public final class NameNodeDaemon implements Daemon {
     private final Path folder;
     private final NameNodeImages images;
     private final MissingCopies missing;
-    private final DrainedDataNodes drained;
+    private final StoringMachines storing;
     private final AcceptedLosses losses;
     private volatile boolean founding;
+
+    /** Empty unless it leads, and those machines hold every copy of every block. */
+    private volatile Optional<List<Machine>> soleHolders = Optional.empty();
+
     private SafeModeTimeout safeMode;
     private LogName logName;
     private Process process;
@@ -58,15 +62,19 @@ public final class NameNodeDaemon implements Daemon {
         this.images = new NameNodeImages(folder.resolve("current"));
         this.missing = new MissingCopies(context.spec().patience());
         this.losses = AcceptedLosses.of(context, DaemonRole.NAMENODE);
-        this.drained = new DrainedDataNodes(context, this::servesBlocks);
+        this.storing = new StoringMachines(context, this::serving);
     }
 
-    private boolean servesBlocks(Machine machine) {
-        List<Machine> listed = latest.get().with(DaemonRole.DATANODE).stream()
-                .filter(other -> other.address().equals(machine.address()))
+    private List<Machine> serving(List<Machine> machines) {
+        Map<Machine, DaemonHealth> answers = statusClient.health(DaemonRole.DATANODE, machines);
+        return answers.keySet().stream()
+                .filter(machine -> answers.get(machine).serves())
                 .toList();
-        return statusClient.health(DaemonRole.DATANODE, listed).values().stream()
-                .anyMatch(DaemonHealth::serves);
+    }
+
+    /** Whether the cluster can do without that machine's blocks. Empty if this NameNode cannot tell now. Any thread may ask. */
+    public Optional<Boolean> hasDrained(String name) {
+        return soleHolders.map(holders -> holders.stream().map(Machine::name).noneMatch(name::equals));
     }
 
     @Override
@@ -76,7 +84,7 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
-        drained.reset();
+        soleHolders = Optional.empty();
         if (earlierLosses == null) {
             earlierLosses = losses.known();
         }
@@ -128,6 +136,7 @@ public final class NameNodeDaemon implements Daemon {
     }
 
     private ProcessBuilder start() throws IOException {
+        storing.startWith(latest.get().storing());
         safeMode = new SafeModeTimeout(context);
         return logName.tell(new JvmCommand(context, DaemonRole.NAMENODE).of(MAIN));
     }
@@ -159,6 +168,19 @@ public final class NameNodeDaemon implements Daemon {
 
     @Override
     public DaemonHealth examine() throws IOException {
+        Optional<List<Machine>> holders = Optional.empty();
+        try {
+            DaemonHealth health = look();
+            if (health.leader() && health.state() == DaemonHealth.State.UP) {
+                holders = Optional.of(storing.told());
+            }
+            return health;
+        } finally {
+            soleHolders = holders;
+        }
+    }
+
+    private DaemonHealth look() throws IOException {
         List<JournalNews.Loss> accepted = latestLosses();
         if (losses.wouldSetAside(accepted)) {
             process.destroyForcibly();
@@ -180,7 +202,7 @@ public final class NameNodeDaemon implements Daemon {
             throw new IOException("it has given up its folder, and is restarted to take it back");
         }
         var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
-        List<Machine> draining = drained.tell(latest.get().draining());
+        storing.tell(latest.get().storing());
         boolean leads = state.equals("active");
         // A damaged copy leaves this count only when it enters the next.
         long doubted =
@@ -217,9 +239,8 @@ public final class NameNodeDaemon implements Daemon {
             if (!context.spec().racks().agreeWith(latest.get().racks())) {
                 health = DaemonHealth.of(health.state(), health.detail() + BlockNews.OTHER_RACKS);
             }
-            if (health.state() == DaemonHealth.State.UP
-                    && files.path("NumDecommissioningDataNodes").asInt() == 0) {
-                health = DaemonHealth.of(health.state(), health.detail() + HeardDataNodes.drained(draining));
+            if (health.state() == DaemonHealth.State.UP) {
+                health = DaemonHealth.of(health.state(), health.detail() + HeardDataNodes.storingOn(storing.told()));
             }
         }
         return leads ? health.leading() : health;
@@ -259,6 +280,10 @@ public final class NameNodeDaemon implements Daemon {
         }
         if (silent > 0) {
             wants.add("the copies on %d silent DataNodes are in doubt".formatted(silent));
+        }
+        if (survey.path("Draining").asInt() > 0) {
+            wants.add("the blocks of %d DataNodes that may store no more have yet to be copied, so leave them running"
+                    .formatted(survey.path("Draining").asInt()));
         }
         if (leads && lacking > 0) {
             wants.add(lacking + " blocks lack a copy" + (hasRacks ? ", or are not yet spread over the racks" : ""));

@@ -6,42 +6,59 @@ import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Tells this machine's NameNode which DataNodes to decommission. It then copies their blocks elsewhere, and gives them no new ones. */
-final class DrainedDataNodes {
+/** Tells this machine's NameNode which machines may store blocks. It drains every other DataNode, and gives it no new ones. */
+final class StoringMachines {
+    private static final int COPIES = 3;
+
     private final NodeContext context;
-    private final Predicate<Machine> serves;
+    private final UnaryOperator<List<Machine>> serving;
     private List<Machine> told = List.of();
 
-    /** @param serves whether the cluster file has a DataNode at that machine's address, which is running now */
-    DrainedDataNodes(NodeContext context, Predicate<Machine> serves) {
+    /** @param serving gives those of the machines whose DataNodes serve now */
+    StoringMachines(NodeContext context, UnaryOperator<List<Machine>> serving) {
         this.context = context;
-        this.serves = serves;
+        this.serving = serving;
     }
 
-    /** To be called before the NameNode starts. It starts with none, and is told of them once it answers. */
-    void reset() {
+    /** To be called before the NameNode starts, which then knows of no copy until its DataNode reports it. */
+    void startWith(List<Machine> storing) {
         told = List.of();
         try {
-            write(told);
+            write(storing);
+            told = storing;
         } catch (IOException full) {
             complain(full);
         }
     }
 
+    /** The machines that the NameNode has been told of. */
+    List<Machine> told() {
+        return told;
+    }
+
     /**
-     * Returns those of {@code draining} that the NameNode has been told of, which is all unless that has failed.
-     *
-     * <p>A machine that is no longer named returns to service only if it serves. The NameNode would otherwise count the
-     * copies on one that has just been stopped, and delete as many from the machines that stay.
+     * A machine joins only if it serves. The NameNode would otherwise count the copies on one that has just been
+     * stopped, and delete as many from the others. None leaves while too few would stay.
      */
-    List<Machine> tell(List<Machine> draining) {
-        Stream<Machine> gone = told.stream().filter(machine -> !draining.contains(machine) && !serves.test(machine));
-        List<Machine> wanted = Stream.concat(draining.stream(), gone).toList();
+    void tell(List<Machine> storing) {
+        if (storing.equals(told)) {
+            return;
+        }
+        List<Machine> joining = serving.apply(
+                storing.stream().filter(machine -> !told.contains(machine)).toList());
+        List<Machine> wanted = storing.stream()
+                .filter(machine -> told.contains(machine) || joining.contains(machine))
+                .toList();
+        if (wanted.size() < COPIES) {
+            wanted = Stream.concat(told.stream(), joining.stream()).toList();
+        }
         if (!wanted.equals(told)) {
             try (var namenode = HdfsSettings.impatientClient(context, "hdfs://" + context.endpoint(Port.NAMENODE))) {
                 write(wanted);
@@ -51,19 +68,18 @@ final class DrainedDataNodes {
                 complain(failure);
             }
         }
-        return draining.stream().filter(told::contains).toList();
     }
 
+    /** A full disk leaves the earlier list whole. */
     private void write(List<Machine> machines) throws IOException {
-        Files.createDirectories(context.folders().root());
-        Files.write(
-                HdfsSettings.drainedList(context),
-                machines.stream()
-                        .map(machine -> context.spec().endpoint(machine, Port.DATANODE))
-                        .toList());
+        Path list = HdfsSettings.storingList(context);
+        Path draft = list.resolveSibling(list.getFileName() + ".new");
+        Files.createDirectories(list.getParent());
+        Files.write(draft, machines.stream().map(Machine::address).toList());
+        Files.move(draft, list, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static void complain(IOException failure) {
-        System.err.printf("%s could not tell the NameNode which machines to drain: %s%n", Instant.now(), failure);
+        System.err.printf("%s could not tell the NameNode which machines store blocks: %s%n", Instant.now(), failure);
     }
 }

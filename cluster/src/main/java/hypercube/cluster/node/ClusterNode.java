@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.TreeSet;
 
 /** One machine's part of a cluster. */
 public final class ClusterNode {
@@ -40,7 +41,11 @@ public final class ClusterNode {
         var statusClient = new NodeStatusClient(spec);
         var latest = new ClusterFileWatcher(clusterFile, spec);
         var daemons = new EnumMap<DaemonRole, DaemonSupervisor>(DaemonRole.class);
-        for (var role : spec.rolesOf(context.machine())) {
+        var roles = new TreeSet<>(spec.rolesOf(context.machine()));
+        if (DataNodeDaemon.holdsBlocks(context)) {
+            roles.add(DaemonRole.DATANODE);
+        }
+        for (var role : roles) {
             daemons.put(
                     role,
                     new DaemonSupervisor(
@@ -92,7 +97,7 @@ public final class ClusterNode {
             case JOURNAL -> new JournalDaemon(context, statusClient);
             case NAMENODE -> new NameNodeDaemon(context, statusClient, latest);
             case FAILOVER -> new FailoverDaemon(context, statusClient);
-            case DATANODE -> new DataNodeDaemon(context, statusClient);
+            case DATANODE -> new DataNodeDaemon(context, statusClient, latest);
             case MASTER -> new MasterDaemon(context, statusClient);
             case WORKER -> new WorkerDaemon(context, statusClient);
             case GATEWAY ->

@@ -105,6 +105,7 @@ final class NodeStatusServer {
                         "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof NameNodeDaemon namenode) {
                 answer("GET", "has-image", namenode::hasImage);
+                answer("GET", "drained/", name -> namenode.hasDrained(name).orElse(null));
             } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {
                 answer("GET", SupervisorClient.PATH, gateway::quarantined);
                 answer("POST", SupervisorClient.PATH, gateway::acquit);

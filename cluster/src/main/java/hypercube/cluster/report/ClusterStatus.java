@@ -38,7 +38,7 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
     public boolean storageWhole() {
         return storageReady()
                 && count(DaemonRole.DATANODE, DaemonHealth::serves)
-                        == spec.with(DaemonRole.DATANODE).size();
+                        >= spec.with(DaemonRole.DATANODE).size();
     }
 
     /** Whether loads and queries can run. */
@@ -83,12 +83,12 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
         if (!problems.isEmpty() && leaderHasYetToMissADataNode()) {
             problems.add(
                     "the copies on DataNodes that are not up are in doubt, since no leading NameNode has missed them yet");
+        } else if (problems.isEmpty() && leaderStoresElsewhere()) {
+            problems.add("the leading NameNode does not yet store the blocks on the machines that this cluster file"
+                    + " names; the coordinators need the same file");
         } else if (problems.isEmpty() && leaderCountsOnARetiredDataNode()) {
             problems.add("copies are in doubt, since the leading NameNode counts on a DataNode that no machine of the"
                     + " cluster file runs; if a machine has left the file, stop its node");
-        }
-        if (problems.isEmpty() && !spec.draining().isEmpty() && !leaderHasDrained()) {
-            problems.add("the blocks of " + spec.draining() + " have yet to be copied to other machines");
         }
         if (looksNew()) {
             problems.add("no coordinator has a file system. If this is a new cluster, run " + COMMAND + "format` once");
@@ -132,12 +132,13 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
                 && count(DaemonRole.DATANODE, health -> health.detail().equals(BLOCKS_WITHOUT_NAMENODE)) == 0;
     }
 
-    private boolean leaderHasDrained() {
-        String done = HeardDataNodes.drained(spec.draining());
-        return count(
-                        DaemonRole.NAMENODE,
-                        health -> health.leader() && health.detail().endsWith(done))
-                > 0;
+    /** A drain is believed only of a leader that names its machines. */
+    private boolean leaderStoresElsewhere() {
+        String named = HeardDataNodes.storingOn(spec.storing());
+        Predicate<DaemonHealth> differs = spec.draining().isEmpty()
+                ? health -> HeardDataNodes.storesOnOthersThan(health, spec.storing())
+                : health -> !health.detail().endsWith(named);
+        return count(DaemonRole.NAMENODE, health -> health.leader() && differs.test(health)) > 0;
     }
 
     /** A NameNode notices silence only after some seconds, and until then counts every copy as present. */

@@ -3,11 +3,14 @@ package hypercube.cluster.report;
 import hypercube.cluster.spec.Machine;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** How a NameNode's health tells of its DataNodes. Supervisors of other builds use the same words. */
 public final class HeardDataNodes {
     private static final Pattern WORDS = Pattern.compile("it hears (\\d+) of \\d+ DataNodes");
     private static final Pattern COUNTED = Pattern.compile("with (\\d+) DataNodes");
+    private static final String STORING = ", storing on ";
 
     private HeardDataNodes() {}
 
@@ -20,9 +23,15 @@ public final class HeardDataNodes {
         return "with " + datanodes + " DataNodes";
     }
 
-    /** What follows that detail once all blocks of these machines have all their copies elsewhere. */
-    public static String drained(List<Machine> machines) {
-        return machines.isEmpty() ? "" : ", having drained " + machines;
+    /** What follows that detail, to say on which machines all the copies are. */
+    public static String storingOn(List<Machine> machines) {
+        String names = machines.stream().map(Machine::name).sorted().collect(Collectors.joining(" "));
+        return "%s%d machines (%.8s)".formatted(STORING, machines.size(), DigestUtils.sha256Hex(names));
+    }
+
+    /** False also for a NameNode that is not up, or whose supervisor is of a build that names no machines. */
+    static boolean storesOnOthersThan(DaemonHealth namenode, List<Machine> machines) {
+        return namenode.detail().contains(STORING) && !namenode.detail().endsWith(storingOn(machines));
     }
 
     /** This is false for a NameNode that is not up, or whose supervisor is of a build that tells no number. */

@@ -84,6 +84,12 @@ public final class NodeStatusClient {
                 .containsValue(true);
     }
 
+    /** Whether the cluster can do without the machine's blocks. Empty unless a NameNode leads that lacks no copy. */
+    public Optional<Boolean> isDrained(Machine machine) {
+        return ask(spec.with(DaemonRole.NAMENODE), "GET", "drained/" + machine.name(), Boolean.class).values().stream()
+                .reduce(Boolean::logicalAnd);
+    }
+
     /** Lets the journals start without the coordinators that they wait for, and returns the names of those. */
     public List<String> acceptLoss() {
         List<Machine> coordinators = spec.with(DaemonRole.JOURNAL);

@@ -52,6 +52,13 @@ public record ClusterSpec(
         return roles.getOrDefault(role, List.of());
     }
 
+    /** The machines that may store blocks. */
+    public List<Machine> storing() {
+        return with(DaemonRole.DATANODE).stream()
+                .filter(machine -> !draining.contains(machine))
+                .toList();
+    }
+
     /** The daemons that the machine's supervisor keeps running. */
     public List<DaemonRole> rolesOf(Machine machine) {
         return Arrays.stream(DaemonRole.values())

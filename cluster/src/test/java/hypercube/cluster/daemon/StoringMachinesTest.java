@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The NameNode and the DataNode of one machine run in this process. */
 @Tag("slow")
-class DrainedDataNodesTest {
+class StoringMachinesTest {
     private static final String LIST_PROPERTY = "hypercube.test.drained";
     private static final String LEASE_LIMIT = "dfs.namenode.lease-hard-limit-sec";
     private static final String LEASE_PROPERTY = "hypercube.test.lease";
@@ -55,7 +55,7 @@ class DrainedDataNodesTest {
     @BeforeEach
     void start() throws Exception {
         InProcessHdfs.prepare();
-        Path list = HdfsSettings.drainedList(context(""));
+        Path list = HdfsSettings.storingList(context(""));
         Files.createDirectories(list.getParent());
         // A NameNode looks up the limit of leases and the list's name on the class path, whatever settings it is given.
         System.setProperty(LEASE_PROPERTY, settingsOfOurNameNode().get(LEASE_LIMIT, HADOOPS_LIMIT));
@@ -67,6 +67,8 @@ class DrainedDataNodesTest {
         settings.set("dfs.namenode.http-address", InProcessHdfs.ANY_PORT);
         settings.set("dfs.namenode.name.dir", folder.resolve("namenode").toUri().toString());
         settings.set("dfs.namenode.decommission.interval", "2s");
+        String provider = "dfs.namenode.hosts.provider.classname";
+        settings.set(provider, settingsOfOurNameNode().get(provider));
         NameNode.format(settings);
         namenode = new NameNode(settings);
         datanode = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("datanode"));
@@ -77,21 +79,51 @@ class DrainedDataNodesTest {
     void aDrainedMachineCountsAgainOnlyWhenItServes() throws IOException {
         NodeContext context = context("port.namenode = "
                 + namenode.getNameNodeAddress().getPort() + "\nport.datanode = " + datanode.getXferPort());
-        Set<Machine> serving = new HashSet<>();
-        var drained = new DrainedDataNodes(context, serving::contains);
-        DatanodeDescriptor known =
-                namenode.getNamesystem().getBlockManager().getDatanodeManager().getDatanode(datanode.getDatanodeUuid());
+        Set<Machine> serving = new HashSet<>(context.spec().machines());
+        var storing = new StoringMachines(
+                context, asked -> asked.stream().filter(serving::contains).toList());
+        DatanodeDescriptor known = descriptorOf(datanode);
+        List<Machine> all = context.spec().machines();
 
-        List<Machine> draining = List.of(context.machine());
-        assertEquals(draining, drained.tell(draining));
+        storing.tell(all.subList(1, 4));
         assertFalse(known.isInService());
 
-        assertEquals(List.of(), drained.tell(List.of()));
+        serving.remove(context.machine());
+        storing.tell(all);
+        assertEquals(all.subList(1, 4), storing.told());
         assertFalse(known.isInService(), "the NameNode counts on the copies of a machine that has gone");
 
         serving.add(context.machine());
-        drained.tell(List.of());
+        storing.tell(all);
         assertTrue(known.isInService());
+    }
+
+    @Test
+    void aNameNodeThatStartsGivesNoBlockToAMachineThatTheFileLacks() throws Exception {
+        NodeContext context = context("");
+        new StoringMachines(context, asked -> asked)
+                .startWith(context.spec().machines().subList(1, 4));
+        datanode.shutdown();
+        namenode.stop();
+        namenode = new NameNode(settings);
+        datanode = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("datanode"));
+        InProcessHdfs.awaitReports(namenode, 1, Duration.ofSeconds(90));
+        assertFalse(descriptorOf(datanode).isInService());
+    }
+
+    @Test
+    void machinesStayUntilEnoughOthersServe() throws IOException {
+        NodeContext context =
+                context("port.namenode = " + namenode.getNameNodeAddress().getPort());
+        List<Machine> all = context.spec().machines();
+        var storing = new StoringMachines(context, asked -> List.of());
+        storing.startWith(all.subList(0, 3));
+        storing.tell(all.subList(1, 4));
+        assertEquals(all.subList(0, 3), storing.told());
+    }
+
+    private DatanodeDescriptor descriptorOf(DataNode running) {
+        return namenode.getNamesystem().getBlockManager().getDatanodeManager().getDatanode(running.getDatanodeUuid());
     }
 
     @Test
@@ -105,12 +137,15 @@ class DrainedDataNodesTest {
             InProcessHdfs.await("the finished copy", Duration.ofSeconds(90), () -> leaving.numBlocks() == 1);
             writer.closeAllFilesBeingWritten(true);
         }
-        DataNode heir = InProcessHdfs.startDataNode(settings, namenode.getNameNodeAddress(), folder.resolve("heir"));
+        Configuration elsewhere = new Configuration(settings);
+        elsewhere.set("dfs.datanode.hostname", "127.0.0.2");
+        DataNode heir = InProcessHdfs.startDataNode(elsewhere, namenode.getNameNodeAddress(), folder.resolve("heir"));
         try {
             InProcessHdfs.awaitReports(namenode, 2, Duration.ofSeconds(90));
             NodeContext context = context("port.namenode = "
                     + namenode.getNameNodeAddress().getPort() + "\nport.datanode = " + datanode.getXferPort());
-            new DrainedDataNodes(context, machine -> true).tell(List.of(context.machine()));
+            new StoringMachines(context, asked -> asked)
+                    .tell(context.spec().machines().subList(1, 4));
             assertTrue(leaving.isDecommissionInProgress());
 
             ageLeases(Duration.ofSeconds(90));
@@ -134,7 +169,7 @@ class DrainedDataNodesTest {
 
     private Configuration settingsOfOurNameNode() throws IOException {
         Files.createDirectories(folder.resolve("hdfs"));
-        Files.createFile(folder.resolve("jvm.options"));
+        Files.writeString(folder.resolve("jvm.options"), "");
         DaemonConfigFolder written = new DaemonConfigFolder(contextWith(""), DaemonRole.NAMENODE);
         written.write();
         Configuration ours = new Configuration(false);
@@ -147,7 +182,7 @@ class DrainedDataNodesTest {
     }
 
     private NodeContext contextWith(String more) throws IOException {
-        String lines = "secure = false\nmachines = a, b, c\naddresses = 127.0.0.[1-3]\ndata = data\n";
+        String lines = "secure = false\nmachines = a, b, c, d\naddresses = 127.0.0.[1-4]\ndata = data\n";
         ClusterSpec spec = ClusterFile.read(Files.writeString(folder.resolve("cluster.conf"), lines + more));
         return new NodeContext(spec, spec.machine("a"), new InstalledBuild(folder, folder));
     }

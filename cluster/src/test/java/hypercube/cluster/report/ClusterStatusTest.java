@@ -56,6 +56,27 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aClusterIsWholeOnlyWhenTheLeaderStoresOnTheMachinesOfThisFile() {
+        for (String change : List.of("storage = m[2-4]", "workers = m[2-4]", "draining = m1")) {
+            var changed = ClusterFile.parse("machines = m[1-4]\n" + change, Path.of("/"));
+            var status = new ClusterStatus(changed, statusOf(spec.machines()).reports());
+            storeOn(spec.machines(), status);
+            assertFalse(status.whole(), change);
+            storeOn(spec.machines().subList(0, 3), status);
+            assertFalse(status.whole(), change);
+            storeOn(spec.machines().subList(1, 4), status);
+            assertTrue(status.whole(), change);
+        }
+    }
+
+    private static void storeOn(List<Machine> machines, ClusterStatus status) {
+        var leader = DaemonHealth.of(
+                        DaemonHealth.State.UP, HeardDataNodes.counted(4) + HeardDataNodes.storingOn(machines))
+                .leading();
+        status.reports().values().forEach(report -> report.daemons().replace(DaemonRole.NAMENODE, leader));
+    }
+
+    @Test
     void aMachineThatHasLeftTheFileIsNotCountedOn() {
         var three = ClusterFile.parse("machines = m[1-3]", Path.of("/"));
         var status = new ClusterStatus(three, statusOf(three.machines()).reports());

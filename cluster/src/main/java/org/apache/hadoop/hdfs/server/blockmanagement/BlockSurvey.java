@@ -48,6 +48,14 @@ public final class BlockSurvey implements ServicePlugin, BlockSurveyMXBean {
         return onSilentDataNodes + blocks.getMissingBlocksCount();
     }
 
+    /** HDFS's own count keeps, for ever, one that died before it had reported its blocks. */
+    @Override
+    public int getDraining() {
+        return (int) blocks.getDatanodeManager().getDatanodes().stream()
+                .filter(datanode -> datanode.isAlive() && datanode.isDecommissionInProgress())
+                .count();
+    }
+
     @Override
     public boolean isCheckingRacks() {
         return racks() > checkedRacks;

@@ -49,7 +49,8 @@ public final class RackSpreadingPolicy extends BlockPlacementPolicyRackFaultTole
                 }
                 return writer == null ? chosen.get(0).getDatanodeDescriptor() : writer;
             } catch (NotEnoughReplicasException tooFew) {
-                if (inARack >= wanted) {
+                // HDFS then tries again with the silent DataNodes, which is better than all copies in one rack.
+                if (inARack >= wanted || avoidStale && wanted > 1 && inARack == wanted - 1) {
                     throw tooFew;
                 }
             }

@@ -4,6 +4,8 @@ import static org.apache.hadoop.hdfs.InProcessHdfs.ANY_PORT;
 import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cluster.hdfs.DataNodeRackMapper;
 import hypercube.gateway.topology.RackTable;
@@ -59,6 +61,7 @@ class BlocksInRacksTest {
         settings.set("dfs.block.replicator.classname", RackSpreadingPolicy.class.getName());
         settings.set("dfs.namenode.redundancy.considerLoad", "false");
         settings.set("dfs.namenode.redundancy.interval.seconds", "1s");
+        settings.set("dfs.namenode.avoid.write.stale.datanode", "true");
         NameNode.format(settings);
         namenode = new NameNode(settings);
         survey.start(namenode);
@@ -98,6 +101,22 @@ class BlocksInRacksTest {
             assertFalse(Arrays.asList(afterOne).contains(inC.get(0)));
             assertEquals(List.of("/a", "/a", "/b"), racksOf(targetsWithout(inC.subList(0, 2))));
         }
+    }
+
+    @Test
+    void whileTwoRacksAreSilentABlockStillGoesToMoreThanOne() throws Exception {
+        add("a", "a", "a", "b", "c");
+        datanodes.subList(3, 5).forEach(DataNode::shutdown);
+        DatanodeManager manager = blocks().getDatanodeManager();
+        await("two silent DataNodes", PATIENCE, () -> {
+            described().stream()
+                    .filter(datanode -> !datanode.getNetworkLocation().equals("/a"))
+                    .forEach(silent ->
+                            silent.setLastUpdateMonotonic(Time.monotonicNow() - 2 * manager.getStaleInterval()));
+            return manager.getNumStaleNodes() == 2;
+        });
+        assertTrue(manager.shouldAvoidStaleDataNodesForWrite());
+        assertNotEquals(List.of("/a", "/a", "/a"), racksOf(targetsWithout(List.of())));
     }
 
     private DatanodeInfo[] targetsWithout(List<DatanodeDescriptor> failed) throws IOException {
