@@ -17,6 +17,7 @@ import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
+import hypercube.store.version.WriterFence;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,6 +56,7 @@ public final class Store {
     private final VersionHistory history;
     private final Leases leases;
     private final VersionPins pins;
+    private final WriterFence fence;
 
     /** These need Iceberg's classes. A site's own Spark may lack them, and then only asks whether the store is empty. */
     private final Supplier<SnapshotMetadata> snapshots;
@@ -67,8 +69,10 @@ public final class Store {
         this.history = new VersionHistory(disk);
         this.leases = new Leases(disk, leaseTerm);
         this.pins = new VersionPins(history, leases);
+        this.fence = new WriterFence(disk);
         this.snapshots = Suppliers.memoize(() -> new SnapshotMetadata(disk, history));
-        this.publisher = Suppliers.memoize(() -> new VersionPublisher(disk, history, leases, pins, snapshots.get()));
+        this.publisher =
+                Suppliers.memoize(() -> new VersionPublisher(disk, history, leases, pins, snapshots.get(), fence));
         this.collector = Suppliers.memoize(() -> new OrphanFileCollector(disk, history, pins, snapshots.get()));
     }
 
@@ -131,6 +135,7 @@ public final class Store {
                 VersionHistory.EXPIRED,
                 VersionHistory.ATTEMPTS,
                 VersionHistory.KEYS,
+                WriterFence.EPOCHS,
                 LayoutDesignFile.FOLDER,
                 "drafts",
                 "leases",
@@ -201,6 +206,19 @@ public final class Store {
     public Optional<LoadVersion> withKey(String key) {
         LoadSpec.requireValidKey(key);
         return onDisk(() -> history.withKey(key));
+    }
+
+    /** What a gateway claims when it becomes the active one. It covers all that this process publishes. */
+    public WriterFence fence() {
+        return fence;
+    }
+
+    /** A gateway calls this before it opens its first session. See {@link PublishConditions#isKeyRecent}. */
+    public void beginServing() {
+        onDisk(() -> {
+            history.beginRecentKeys();
+            return null;
+        });
     }
 
     /** Fails unless the store's folder can be listed. It reads no file, so damage to one version does not matter. */

@@ -12,6 +12,7 @@ import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
+import hypercube.store.version.WriterFence;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -23,7 +24,12 @@ import java.util.TreeMap;
 
 /** Publishes a transaction on top of the latest version. One that loses the race for a number builds on the winner. */
 record VersionPublisher(
-        StoreDisk disk, VersionHistory history, Leases leases, VersionPins pins, SnapshotMetadata snapshots) {
+        StoreDisk disk,
+        VersionHistory history,
+        Leases leases,
+        VersionPins pins,
+        SnapshotMetadata snapshots,
+        WriterFence fence) {
     private static final int MOST_RACES_LOST = 1000;
 
     interface Revision {
@@ -36,7 +42,7 @@ record VersionPublisher(
     }
 
     LoadTransaction begin() throws IOException {
-        return new LoadTransaction(disk, history, leases);
+        return new LoadTransaction(disk, history, leases, fence);
     }
 
     /** The receipt of an earlier request with the same key. If there is none, the expected version must be the latest. */
@@ -95,8 +101,11 @@ record VersionPublisher(
 
     /** The key is looked up after the latest version, so a repeat is never taken for a conflict with itself. */
     private Optional<Receipt> check(PublishConditions conditions, long latest) throws IOException {
-        Optional<LoadVersion> earlier =
-                conditions.key().isPresent() ? history.withKey(conditions.key().get()) : Optional.empty();
+        Optional<LoadVersion> earlier = Optional.empty();
+        if (conditions.key().isPresent()) {
+            String key = conditions.key().get();
+            earlier = conditions.isKeyRecent() ? history.withRecentKey(key) : history.withKey(key);
+        }
         if (earlier.isEmpty()) {
             conditions.requireLatest(latest);
         }

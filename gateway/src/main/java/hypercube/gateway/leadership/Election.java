@@ -8,6 +8,9 @@ import hypercube.gateway.Json;
 import hypercube.gateway.internals.MasterWatch;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -34,6 +37,7 @@ public final class Election implements AutoCloseable {
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
     private final GatewayIdentity self;
+    private final String group;
     private final Leadership leadership;
     private final CuratorFramework zooKeeper;
     private final DistributedAtomicValue value;
@@ -44,6 +48,7 @@ public final class Election implements AutoCloseable {
 
     Election(GatewayIdentity self, String servers, Duration timeout) {
         this.self = self;
+        group = UUID.nameUUIDFromBytes(servers.getBytes(UTF_8)).toString();
         leadership = new Leadership(self);
         var once = new RetryNTimes(0, 0);
         zooKeeper = CuratorFrameworkFactory.builder()
@@ -73,6 +78,26 @@ public final class Election implements AutoCloseable {
 
     public Leadership leadership() {
         return leadership;
+    }
+
+    /** Names the gateways of this election, as opposed to those of another cluster that uses the same store. */
+    public String group() {
+        return group;
+    }
+
+    /**
+     * Raises this gateway's epoch, and so its successors', above one that was given out before ZooKeeper lost its data.
+     *
+     * @return the new epoch, or nothing if another gateway has taken over
+     */
+    public OptionalLong raiseEpochAbove(long floor) throws Exception {
+        var raised = new AtomicLong();
+        revise(record -> {
+            LeaderRecord wanted = record.leader().equals(self) ? record.withEpochAbove(floor) : record;
+            raised.set(wanted.epoch());
+            return wanted;
+        });
+        return leadership.isActive() ? OptionalLong.of(raised.get()) : OptionalLong.empty();
     }
 
     /**

@@ -15,6 +15,10 @@ record LeaderRecord(GatewayIdentity leader, long epoch, boolean offered) {
         return new LeaderRecord(successor, Math.max(epoch + 1, System.currentTimeMillis()), false);
     }
 
+    LeaderRecord withEpochAbove(long floor) {
+        return new LeaderRecord(leader, Math.max(epoch, floor + 1), offered);
+    }
+
     LeaderRecord withOffer(boolean offering) {
         return new LeaderRecord(leader, epoch, offering);
     }

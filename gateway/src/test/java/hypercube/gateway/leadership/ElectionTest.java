@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -82,6 +83,16 @@ class ElectionTest {
             third.review(() -> true);
         }
         assertActive(third);
+    }
+
+    @Test
+    void onlyTheActiveGatewayRaisesTheEpochAndItsSuccessorGoesHigher() throws Exception {
+        long forgotten = epochOf(first) + Duration.ofDays(1).toMillis();
+        assertEquals(OptionalLong.of(forgotten + 1), first.raiseEpochAbove(forgotten));
+        second.succeedIf("a"::equals);
+        assertEquals(forgotten + 2, epochOf(second));
+        assertEquals(OptionalLong.empty(), first.raiseEpochAbove(forgotten + 2));
+        assertActive(second);
     }
 
     private Election join(String name) throws Exception {

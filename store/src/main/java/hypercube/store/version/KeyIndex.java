@@ -40,6 +40,7 @@ final class KeyIndex {
     private final StoreDisk disk;
     private final IOFunction<Long, Optional<LoadVersion>> manifests;
     private final Map<Long, Block> blocks = new ConcurrentHashMap<>();
+    private volatile long beforeRecentKeys;
 
     /** @param manifests gives nothing for a version that has been given up */
     KeyIndex(StoreDisk disk, IOFunction<Long, Optional<LoadVersion>> manifests) {
@@ -47,11 +48,16 @@ final class KeyIndex {
         this.manifests = manifests;
     }
 
-    Optional<LoadVersion> find(String key, long latest) throws IOException {
+    void recentKeysComeAfter(long version) {
+        beforeRecentKeys = version;
+    }
+
+    Optional<LoadVersion> find(String key, boolean isRecent, long latest) throws IOException {
+        long excluded = isRecent ? beforeRecentKeys : 0;
         long wanted = hashOf(key);
-        for (long number = latest; number > 0; ) {
+        for (long number = latest; number > excluded; ) {
             Block block = blockOf(number);
-            for (; number >= block.first; number--) {
+            for (; number >= block.first && number > excluded; number--) {
                 int place = (int) (number - block.first);
                 if (block.hashes.get(place) == UNKNOWN || block.hashes.get(place) == wanted) {
                     Optional<LoadVersion> version = manifests.apply(number);

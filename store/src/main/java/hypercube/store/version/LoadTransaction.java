@@ -26,18 +26,26 @@ public final class LoadTransaction implements AutoCloseable {
 
     private final StoreDisk disk;
     private final VersionHistory history;
+    private final WriterFence fence;
     private final String id = UUID.randomUUID().toString();
     private final Leases.Lease lease;
     private final PublishTurn turn;
     private boolean mayBePublished;
 
     public LoadTransaction(StoreDisk disk, VersionHistory history, Leases leases) throws IOException {
+        this(disk, history, leases, new WriterFence(disk));
+    }
+
+    public LoadTransaction(StoreDisk disk, VersionHistory history, Leases leases, WriterFence fence)
+            throws IOException {
+        fence.requireNoSuccessor();
         this.disk = disk;
+        this.fence = fence;
         this.history = history;
         this.turn = new PublishTurn(leases, id);
         this.lease = leases.take(LOADING + id);
         try {
-            for (String folder : List.of(VersionHistory.VERSIONS, DRAFTS + "/" + id, folder())) {
+            for (String folder : List.of(VersionHistory.VERSIONS, draftOf(id), folder())) {
                 disk.makeFolder(folder);
             }
         } catch (IOException failure) {
@@ -53,6 +61,10 @@ public final class LoadTransaction implements AutoCloseable {
         return ids;
     }
 
+    static String draftOf(String id) {
+        return DRAFTS + "/" + id;
+    }
+
     /** Ends the loads whose leases have lapsed, and says whether there were any. */
     public static boolean fenceDead(StoreDisk disk, Leases leases) throws IOException {
         Set<String> dead = open(disk);
@@ -61,7 +73,7 @@ public final class LoadTransaction implements AutoCloseable {
             dead.removeIf(id -> claimed.contains(LOADING + id));
         }
         for (String id : dead) {
-            disk.delete(DRAFTS + "/" + id);
+            disk.delete(draftOf(id));
         }
         return !dead.isEmpty();
     }
@@ -70,7 +82,7 @@ public final class LoadTransaction implements AutoCloseable {
     public static List<LoadVersion> borrowed(StoreDisk disk, VersionHistory history) throws IOException {
         List<LoadVersion> versions = new ArrayList<>();
         for (String id : open(disk)) {
-            for (StoreDisk.Entry entry : disk.list(DRAFTS + "/" + id)) {
+            for (StoreDisk.Entry entry : disk.list(draftOf(id))) {
                 if (entry.name().startsWith(BORROWS)) {
                     versions.add(history.manifest(Long.parseLong(entry.name().substring(BORROWS.length()))));
                 }
@@ -84,13 +96,13 @@ public final class LoadTransaction implements AutoCloseable {
      * do, since it can lapse while the right to publish does not.
      */
     public void borrowFrom(long version) throws IOException {
-        disk.write(DRAFTS + "/" + id + "/" + BORROWS + version, new byte[0]);
+        disk.write(draftOf(id) + "/" + BORROWS + version, new byte[0]);
         history.readable(version);
     }
 
     /** A folder that lasts for as long as its right to publish. */
     public String makeDraftFolder() throws IOException {
-        String folder = DRAFTS + "/" + id + "/files";
+        String folder = draftOf(id) + "/files";
         disk.makeFolder(folder);
         return folder;
     }
@@ -115,9 +127,10 @@ public final class LoadTransaction implements AutoCloseable {
      * {@linkplain VersionHistory#announce announced}.
      */
     public boolean publish(LoadVersion version) throws IOException {
-        String manifest = DRAFTS + "/" + id + "/" + version.number();
+        String manifest = draftOf(id) + "/" + fence.draftNameOf(version.number());
         disk.sync(folder());
         disk.write(manifest, VersionManifest.encode(version));
+        fence.requireNoSuccessor();
         mayBePublished = true;
         try {
             if (disk.renameIfAbsent(manifest, VersionHistory.manifestOf(version.number()))) {
@@ -137,13 +150,13 @@ public final class LoadTransaction implements AutoCloseable {
     /** A rename that reports failure may have happened, or may still. Fence it off, then look. */
     private boolean wonAfterAll(long number, Exception failure) {
         try {
-            disk.delete(DRAFTS + "/" + id);
+            disk.delete(draftOf(id));
             return history.latest() >= number && won(number);
         } catch (IOException | RuntimeException stillFailing) {
             failure.addSuppressed(stillFailing);
             throw new CodedException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The store failed while version %d was being published (%s). Repeat the load with the same key."
+                    "The store failed while version %d was being published (%s)."
                             .formatted(
                                     number,
                                     failure.toString().lines().findFirst().orElse("")),
@@ -168,7 +181,7 @@ public final class LoadTransaction implements AutoCloseable {
             if (!mayBePublished) {
                 disk.delete(folder());
             }
-            disk.delete(DRAFTS + "/" + id);
+            disk.delete(draftOf(id));
         } catch (IOException | RuntimeException failure) {
             LOG.warn("Cannot tidy up after the load {}", id, failure);
         }

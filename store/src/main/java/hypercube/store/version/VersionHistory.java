@@ -234,8 +234,23 @@ public final class VersionHistory {
 
     /** The version, expired or not, that was published with this key. */
     public Optional<LoadVersion> withKey(String key) throws IOException {
+        return withKey(key, false);
+    }
+
+    /** The same for a key that was made up after {@link #beginRecentKeys}. It reads no manifest from before that. */
+    public Optional<LoadVersion> withRecentKey(String key) throws IOException {
+        return withKey(key, true);
+    }
+
+    /** A restore undoes this, so that recent keys too are looked for in all versions. */
+    public void beginRecentKeys() throws IOException {
+        KeyIndex current = keys;
+        current.recentKeysComeAfter(latestByListing());
+    }
+
+    private Optional<LoadVersion> withKey(String key, boolean isRecent) throws IOException {
         long latest = latest();
-        Optional<LoadVersion> found = keys.find(key, latest);
+        Optional<LoadVersion> found = keys.find(key, isRecent, latest);
         if (found.isPresent()) {
             disk.sync(VERSIONS); // Its own load may have died just before doing so.
             witness(found.get().number());

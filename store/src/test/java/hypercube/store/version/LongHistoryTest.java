@@ -54,6 +54,21 @@ class LongHistoryTest {
     }
 
     @Test
+    void aRecentKeyNeedsNoOlderManifestUntilABackupIsRestored() throws IOException {
+        var history = new VersionHistory(disk);
+        history.beginRecentKeys();
+        Files.delete(folder.resolve("versions/" + (VERSIONS - 1)));
+        int next = VERSIONS + 1;
+        Files.write(folder.resolve("versions/" + next), VersionManifest.encode(version(next, "repeat")));
+        assertEquals(Optional.empty(), history.withRecentKey("new"));
+        assertEquals(next, history.withRecentKey("repeat").orElseThrow().number());
+
+        writeManifests("restored");
+        Files.delete(folder.resolve("versions/" + next));
+        assertEquals(5, history.withRecentKey("restored-5").orElseThrow().number());
+    }
+
+    @Test
     void anIndexThatIsDamagedOrAnotherHistorysIsNotBelieved() throws IOException {
         var history = new VersionHistory(disk);
         history.withKey("new");
