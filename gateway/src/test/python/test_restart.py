@@ -1,5 +1,6 @@
 """What the stock client does by itself when its gateway is killed and starts again."""
 
+import re
 import socket
 import threading
 import time
@@ -81,6 +82,25 @@ def test_every_load_that_is_asked_for_is_applied(open_gateway):
     assert rows_by_table(spark)["deliberate"] == 4
 
 
+def test_a_script_that_fails_after_a_load_says_that_it_has_saved(open_gateway):
+    spark = open_gateway.connect()
+    with pytest.raises(Exception, match=r"^\[OUTCOME_UNKNOWN\] The request has saved version \d+.*FILE_NOT_FOUND"):
+        spark.sql(f"BEGIN {append(open_gateway, 'halfway')}; CALL load(map('halfway', array('/nowhere.csv'))); END")
+    assert rows_by_table(spark)["halfway"] == 1
+
+
+def test_a_client_that_resends_blindly_must_give_a_key(open_gateway):
+    spark = open_gateway.connect()
+    spark.client.disable_reattachable_execute()
+    load = append(open_gateway, "resent")
+    for keyless in (load, "CREATE TABLE resent AS SELECT 1 AS x"):
+        with pytest.raises(Exception, match="BAD_OPTION.*reattachable"):
+            spark.sql(keyless)
+    for _ in range(2):
+        spark.sql(load.removesuffix(")") + ", key => 'resent')")
+    assert rows_by_table(spark)["resent"] == 1
+
+
 def test_a_crash_after_the_effect_and_before_the_reply(open_gateway):
     """One restart serves all the cases. Each is the first request of its session, the one that Spark would run again."""
     gateway = open_gateway
@@ -118,6 +138,10 @@ def test_a_crash_after_the_effect_and_before_the_reply(open_gateway):
     assert applied() == (1, 2, True, True)
     assert observer.read.parquet(str(files)).count() == 2
     assert all("[OUTCOME_UNKNOWN]" in error for error in errors), errors
+
+    key = re.search(r"key => '([\w-]+)'", errors[0])[1]
+    assert observer.sql(append(gateway, "loaded_once").removesuffix(")") + f", key => '{key}')").first().repeated
+    assert applied() == (1, 2, True, True)
 
     # The pin died with the gateway, so the session must not go on as if it had never had one.
     with pytest.raises(Exception, match="SESSION_CHANGED|NO_ACTIVE_SESSION"):

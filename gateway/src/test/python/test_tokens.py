@@ -67,6 +67,20 @@ def test_a_replaced_token_starts_nothing_in_a_request_that_is_under_way(gateway,
     assert done == ["run"]
 
 
+def test_a_refusal_to_reattach_never_says_that_nothing_happened(channel, add_user):
+    token, session_id = add_user("reattacher"), str(uuid.uuid4())
+    stub = SparkConnectServiceStub(channel)
+    request = proto.ExecutePlanRequest(session_id=session_id, operation_id=str(uuid.uuid4()))
+    request.request_options.add().reattach_options.reattachable = True
+    request.plan.command.sql_command.input.sql.query = "CREATE TABLE unanswered AS SELECT 1 AS n"
+    list(stub.ExecutePlan(request, metadata=bearing(token)))
+    add_user("reattacher")
+    again = proto.ReattachExecuteRequest(session_id=session_id, operation_id=request.operation_id)
+    with pytest.raises(grpc.RpcError) as refused:
+        list(stub.ReattachExecute(again, metadata=bearing(token)))
+    assert refused.value.details().startswith("[OUTCOME_UNKNOWN]") and "BAD_CREDENTIALS" in refused.value.details()
+
+
 def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, add_user):
     token = add_user("hoarder")
     ids = [str(uuid.uuid4()) for _ in range(SESSIONS + 1)]

@@ -47,8 +47,8 @@ class Connection:
         if self._is_closed:
             raise InterfaceError("BAD_OPTION", "The connection is closed.", disconnected=True)
 
-    def _run(self, statement: proto.Relation, execution: Execution) -> Result:
-        result = self._session.run(statement, execution)
+    def _run(self, statement: proto.Relation, execution: Execution, key: str | None) -> Result:
+        result = self._session.run(statement, execution, key)
         if result.receipt():
             self._has_saved_since_commit = True
         return result

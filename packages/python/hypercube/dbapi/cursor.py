@@ -7,7 +7,7 @@ import pyarrow
 from pyspark.sql.connect import proto
 
 from hypercube.dbapi import statements
-from hypercube.dbapi.errors import InterfaceError, OperationalError, ProgrammingError
+from hypercube.dbapi.errors import Error, InterfaceError, OperationalError, ProgrammingError
 from hypercube.dbapi.parameters import Parameters, relation_of
 from hypercube.dbapi.result import Column, Result, Row
 from hypercube.dbapi.session import Execution
@@ -32,24 +32,15 @@ class Cursor:
     def description(self) -> list[Column] | None:
         return self._result.columns if self._result and self._result.columns else None
 
-    def execute(self, operation: str, parameters: Parameters = None) -> "Cursor":
-        return self.executemany(operation, [parameters])
+    def execute(self, operation: str, parameters: Parameters = None, *, key: str | None = None) -> "Cursor":
+        """:param key: that of an OUTCOME_UNKNOWN. The change is then made unless the first attempt has saved it."""
+        if key is not None and (not key or "," in key):
+            raise ProgrammingError("BAD_OPTION", "A key can neither be empty nor have a comma.")
+        return self._execute(operation, [parameters], key)
 
     def executemany(self, operation: str, seq_of_parameters: Iterable[Parameters]) -> "Cursor":
         """Each run of a change saves a version of its own. If one fails, those before it stay."""
-        self._require_open()
-        self._result, self.rowcount, self._is_cancelled = None, -1, False
-        self._execution = execution = Execution()
-        try:
-            result = None
-            counts: list[int] = []
-            for statement in [relation_of(operation, parameters) for parameters in seq_of_parameters]:
-                result = self._run(statement, execution, len(counts))
-                counts.append(_row_count(operation, result))
-            self._result, self.rowcount = result, -1 if -1 in counts else sum(counts)
-            return self
-        finally:
-            execution.ended.set()
+        return self._execute(operation, seq_of_parameters, None)
 
     def cancel(self) -> None:
         """From another thread, stops the statement that runs, and returns once its `execute` has ended."""
@@ -88,10 +79,31 @@ class Cursor:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _run(self, statement: proto.Relation, execution: Execution, runs_before: int) -> Result:
+    def _execute(self, operation: str, seq_of_parameters: Iterable[Parameters], key: str | None) -> "Cursor":
+        self._require_open()
+        self._result, self.rowcount, self._is_cancelled = None, -1, False
+        self._execution = execution = Execution()
+        try:
+            result = None
+            counts: list[int] = []
+            for statement in [relation_of(operation, parameters) for parameters in seq_of_parameters]:
+                result = self._run(statement, execution, key, len(counts))
+                counts.append(_row_count(operation, result))
+            self._result, self.rowcount = result, -1 if -1 in counts else sum(counts)
+            return self
+        finally:
+            execution.ended.set()
+
+    def _run(self, statement: proto.Relation, execution: Execution, key: str | None, runs_before: int) -> Result:
         if self._is_cancelled:
             raise OperationalError("CANCELLED", f"The statement was cancelled after {runs_before} of its runs.")
-        return self.connection._run(statement, execution)
+        try:
+            return self.connection._run(statement, execution, key)
+        except Error as error:
+            if not runs_before:
+                raise
+            reason = f"The first {runs_before} of the runs have taken effect. In the next: {error.reason}"
+            raise type(error)(error.code, reason, error.disconnected, error.key) from None
 
     def _rows(self) -> Result:
         self._require_open()

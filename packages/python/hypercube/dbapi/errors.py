@@ -6,11 +6,14 @@ class Warning(Exception):
 
 
 class Error(Exception):
-    """`code` is one of those in docs/reference/errors.md. If `disconnected`, the session may be gone, so reconnect."""
+    """`code` is one of those in docs/reference/errors.md. If `disconnected`, the session may be gone, so reconnect.
 
-    def __init__(self, code: str, reason: str, disconnected: bool = False) -> None:
-        super().__init__(code, reason, disconnected)
-        self.code, self.reason, self.disconnected = code, reason, disconnected
+    An OUTCOME_UNKNOWN has the `key` with which `Cursor.execute` repeats the change safely.
+    """
+
+    def __init__(self, code: str, reason: str, disconnected: bool = False, key: str | None = None) -> None:
+        super().__init__(code, reason, disconnected, key)
+        self.code, self.reason, self.disconnected, self.key = code, reason, disconnected, key
 
     def __str__(self) -> str:
         return f"[{self.code}] {self.reason}"

@@ -24,6 +24,9 @@ from hypercube.dbapi.result import Result
 RECONNECTION = DefaultPolicy(max_retries=8, initial_backoff=50, backoff_multiplier=2, max_backoff=3000, jitter=100)
 CANCEL_INTERVAL_SECONDS = 0.2
 
+# A gateway gives a change the id of its operation as its key, unless a tag that begins so names another.
+KEY_TAG = "hypercube-key:"
+
 
 @dataclass(frozen=True)
 class Execution:
@@ -39,17 +42,20 @@ class Session:
         self._client = _Client(channel)
         self._client.set_retry_policies([])
         try:
-            self._command(proto.Relation(sql=proto.SQL(query="CALL whoami()")))
+            self._command(proto.Relation(sql=proto.SQL(query="CALL whoami()")), str(uuid.uuid4()))
         except Exception as failure:
             self._client.close()
-            raise _error_of(failure, may_change=False) from None
+            raise _error_of(failure, key=None) from None
         self._client.set_retry_policies([RECONNECTION])
 
-    def run(self, statement: proto.Relation, execution: Execution) -> Result:
+    def run(self, statement: proto.Relation, execution: Execution, key: str | None) -> Result:
         may_change = not statements.only_reads(statement.sql.query)
-        self._client.add_tag(execution.tag)
+        operation = str(uuid.uuid4())
+        tags = [execution.tag, KEY_TAG + key] if key else [execution.tag]
+        for tag in tags:
+            self._client.add_tag(tag)
         try:
-            answer = statement if statements.is_query(statement.sql.query) else self._command(statement)
+            answer = statement if statements.is_query(statement.sql.query) else self._command(statement, operation)
             if answer.HasField("local_relation"):
                 table = pyarrow.ipc.open_stream(answer.local_relation.data).read_all()
                 return Result(table, from_arrow_schema(table.schema, prefer_timestamp_ntz=True), is_command=True)
@@ -57,9 +63,10 @@ class Session:
             table, schema, _ = self._client.to_table(proto.Plan(root=answer), {})
             return Result(table, schema, is_command=False)
         except Exception as failure:
-            raise _error_of(failure, may_change) from None
+            raise _error_of(failure, (key or operation) if may_change else None) from None
         finally:
-            self._client.remove_tag(execution.tag)
+            for tag in tags:
+                self._client.remove_tag(tag)
 
     def cancel(self, execution: Execution) -> None:
         """Asks until the statement has ended, since the first request may reach the gateway before it."""
@@ -75,9 +82,11 @@ class Session:
             self._client.release_session()
         self._client.close()
 
-    def _command(self, statement: proto.Relation) -> proto.Relation:
+    def _command(self, statement: proto.Relation, operation: str) -> proto.Relation:
         """Spark carries a command out and answers with its rows. A query it only checks, and hands back."""
-        _, answers, _ = self._client.execute_command(proto.Command(sql_command=proto.SqlCommand(input=statement)))
+        request = self._client._execute_plan_request_with_metadata(operation)
+        request.plan.command.sql_command.input.CopyFrom(statement)
+        *_, answers = self._client._execute_and_fetch(request, {})
         return answers["sql_command_result"]
 
 
@@ -96,17 +105,18 @@ class _Client(SparkConnectClient):
         raise rpc_error
 
 
-def _error_of(failure: Exception, may_change: bool) -> Error:
+def _error_of(failure: Exception, key: str | None) -> Error:
+    """:param key: None if the statement can have changed nothing"""
     code, reason, is_from_statement = _code_and_reason(failure)
     is_disconnected = code in ("GATEWAY_UNAVAILABLE", "BAD_CREDENTIALS", "OUTCOME_UNKNOWN")
     # A refusal of the call may be one of a second call, which only asked for the answer again.
     is_certain = (
         code not in ("GATEWAY_UNAVAILABLE", "CANCELLED") if is_from_statement else code in ("FORBIDDEN", "BAD_SQL")
     )
-    if may_change and not is_certain and code != "OUTCOME_UNKNOWN":
-        advice = "The statement may have taken effect, so look at CALL versions() before you send it again."
-        return OperationalError("OUTCOME_UNKNOWN", f"{advice} It ended with {code}: {reason}", is_disconnected)
-    return coded(code, reason, is_disconnected)
+    if key and (not is_certain or code == "OUTCOME_UNKNOWN"):
+        advice = f"The statement may take effect, or may have. Repeat a change only by execute(..., key='{key}')."
+        return OperationalError("OUTCOME_UNKNOWN", f"{advice} It ended with {code}: {reason}", is_disconnected, key)
+    return coded("GATEWAY_UNAVAILABLE" if code == "OUTCOME_UNKNOWN" else code, reason, is_disconnected)
 
 
 def _code_and_reason(failure: Exception) -> tuple[str, str, bool]:

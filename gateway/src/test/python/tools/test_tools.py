@@ -139,6 +139,21 @@ def test_another_thread_cancels(cursor, dbapi, start, code):
     assert cursor.execute("SHOW TABLES LIKE 'stopped'").fetchall() == []
 
 
+def test_a_change_in_doubt_is_made_once_under_its_key(cursor, dbapi):
+    cursor.execute("CREATE TABLE doubted (n BIGINT)")
+    watcher = cursor.connection.cursor()
+    with ThreadPoolExecutor() as threads:
+        running = threads.submit(cursor.execute, f"INSERT INTO doubted {ENDLESS}")
+        await_rows(watcher, "CALL queries()", running)
+        cursor.cancel()
+        key = running.exception().key
+    repeats = [cursor.execute("INSERT INTO doubted VALUES (?)", [7], key=key).fetchone()[1] for _ in range(2)]
+    assert repeats == [False, True]
+    assert cursor.execute("INSERT INTO doubted VALUES (?)", [8]).rowcount == 1
+    assert sorted(cursor.execute("SELECT * FROM doubted")) == [(7,), (8,)]
+    assert failure(dbapi, lambda: cursor.execute("SELECT 1", key="a,b")) == ("ProgrammingError", "BAD_OPTION")
+
+
 def test_pandas_writes_and_reads(engine):
     frame = pandas.DataFrame(
         {
@@ -263,6 +278,10 @@ def test_a_crash_gives_no_part_of_a_result_and_no_second_change(dbapi, url, gate
         for relay in relays:
             relay.cut()
         assert failure(dbapi, writing.result) == ("OperationalError", "OUTCOME_UNKNOWN")
+        key = writing.exception().key
+        assert f"key='{key}'" in str(writing.exception())
         assert failure(dbapi, reading.result) == ("OperationalError", "GATEWAY_UNAVAILABLE")
     assert failure(dbapi, cursor.execute, "SELECT 1") == ("OperationalError", "GATEWAY_UNAVAILABLE")
+    with dbapi.connect(url) as connection:
+        assert connection.cursor().execute("INSERT INTO crashed VALUES (?)", [1], key=key).fetchone()[1] is True
     assert pandas.read_sql("SELECT * FROM crashed", engine).n.tolist() == [1]

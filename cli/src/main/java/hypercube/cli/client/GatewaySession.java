@@ -9,6 +9,7 @@ import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.sql.RequestKeys;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,18 @@ public final class GatewaySession {
     /** Runs any statement, and hands over its result with the schema. */
     public <T> T withResultOf(String sql, Function<Dataset<Row>, T> reader) {
         return unlessLost(() -> SessionFactory.read(session, sql, reader));
+    }
+
+    /** The same, and a change or a load that names no key gets this one. */
+    public <T> T withResultOf(String sql, String key, Function<Dataset<Row>, T> reader) {
+        return unlessLost(() -> {
+            session.addTag(RequestKeys.TAG + key);
+            try {
+                return SessionFactory.read(session, sql, reader);
+            } finally {
+                session.removeTag(RequestKeys.TAG + key);
+            }
+        });
     }
 
     /** Interrupts every statement of a remote session. An embedded one has only Spark jobs to stop. */

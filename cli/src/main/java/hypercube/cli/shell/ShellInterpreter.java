@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -212,7 +213,7 @@ public final class ShellInterpreter {
             query(sql);
         } else if (REPEATABLE.contains(verb)
                 || SqlLexer.afterComments(PINNING, sql).lookingAt()) {
-            print(inSession(gateway -> statement(sql, gateway, () -> {})));
+            print(inSession(gateway -> statement(sql, UUID.randomUUID().toString(), gateway, () -> {})));
         } else {
             printReceipt(atMostOnce(sql));
         }
@@ -241,8 +242,9 @@ public final class ShellInterpreter {
     private ResultTable atMostOnce(String sql) {
         var gateway = inSession(ready -> ready);
         var accepted = new AtomicBoolean();
+        String key = UUID.randomUUID().toString();
         try {
-            return statement(sql, gateway, () -> accepted.set(true));
+            return statement(sql, key, gateway, () -> accepted.set(true));
         } catch (RuntimeException failed) {
             var failure = CodedFailure.of(failed);
             boolean mistake = failure.code() == ErrorCode.BAD_SQL;
@@ -250,13 +252,13 @@ public final class ShellInterpreter {
             boolean certain = accepted.get()
                     ? mistake && !StatementSplitter.verbOf(sql).equals("call")
                     : mistake || GatewaySession.isAnswer(failed);
-            if (certain) {
+            if (certain && failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw failed;
             }
             throw new CodedException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The statement may have taken effect. Repeat a load only with its key, or if .versions lacks it. (%s)"
-                            .formatted(failure.message()));
+                    "The statement may have taken effect. Repeat a load or a change only with its key. If you gave it none, add key => '%s'. (%s)"
+                            .formatted(key, failure.message()));
         }
     }
 
@@ -269,13 +271,13 @@ public final class ShellInterpreter {
         progress.note(preview.summary());
     }
 
-    private ResultTable statement(String sql, GatewaySession gateway, Runnable whenAccepted) {
+    private ResultTable statement(String sql, String key, GatewaySession gateway, Runnable whenAccepted) {
         busyWith = gateway;
         try {
             return log.record(
                     gateway,
                     sql,
-                    () -> gateway.withResultOf(sql, result -> {
+                    () -> gateway.withResultOf(sql, key, result -> {
                         whenAccepted.run();
                         return ResultTable.of(result);
                     }));

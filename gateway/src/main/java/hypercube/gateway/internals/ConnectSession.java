@@ -37,6 +37,20 @@ public record ConnectSession(String user, String id) {
                 .isDefined();
     }
 
+    /** Whether it is open, and is the one that gave a client this id of the server's side. */
+    public boolean isKnownAs(String serverSideId) {
+        return all().getIsolatedSessionIfPresent(key())
+                .exists(session -> session.serverSessionId().equals(serverSideId));
+    }
+
+    /** Whether the operation was here, and has been ended because its client stayed away. */
+    public boolean hasAbandoned(String operationId) {
+        return SparkConnectService$.MODULE$
+                .executionManager()
+                .getAbandonedTombstone(new ExecuteKey(user, id, operationId))
+                .isDefined();
+    }
+
     public void interrupt(String operationId) {
         all().getIsolatedSessionIfPresent(key()).foreach(session -> session.interruptOperation(operationId));
     }

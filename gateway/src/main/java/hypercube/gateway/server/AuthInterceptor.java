@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.RemoteFailure;
 import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.User;
@@ -13,6 +14,7 @@ import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
 import hypercube.gateway.sql.PositionalParameters;
+import hypercube.gateway.sql.RequestKeys;
 import hypercube.gateway.sql.SkippedDays;
 import hypercube.store.catalog.VersionScope;
 import java.util.HashMap;
@@ -21,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
@@ -78,7 +79,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             public void onMessage(Q request) {
                 refused = refused
                         || !passes(call, headers, user -> {
-                            accepted = letIn((Message) request, user, tokenIn(headers));
+                            accepted = letIn((Message) request, user, headers);
                             if (accepted instanceof ExecutePlanRequest execution) {
                                 abandonIfCancelled(call, execution);
                             } else if (accepted instanceof ReattachExecuteRequest reattach) {
@@ -156,7 +157,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         return Objects.requireNonNullElse(headers.get(AUTHORIZATION), "").replaceFirst("^Bearer ", "");
     }
 
-    private Message letIn(Message request, Optional<User> user, String token) {
+    private Message letIn(Message request, Optional<User> user, Metadata headers) {
         var contextField = request.getDescriptorForType().findFieldByName("user_context");
         String name = user.map(User::name).orElse(sessionOf(request).user());
         Message own = request.toBuilder()
@@ -176,25 +177,24 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         if (own instanceof ReattachExecuteRequest reattach) {
             refuseIfInDoubt(sessionOf(own), reattach);
         }
-        openSessionOf(own, user, token);
-        return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
-                ? execution.toBuilder()
-                        .setOperationId(UUID.randomUUID().toString())
-                        .build()
+        openSessionOf(own, user, tokenIn(headers));
+        return own instanceof ExecutePlanRequest execution
+                ? RequestKeys.withOperationId(execution, headers.containsKey(RemoteFailure.CODE))
                 : own;
     }
 
     /**
      * A client whose connection has broken asks for its operation again. If Spark says that there is none, the client
-     * sends the request a second time, although a gateway that has since died may have carried it out. Spark catches
-     * that only if the request names the server's side of its session, and the first request of a session does not.
+     * sends the request a second time, although a gateway that has since died may have carried it out. That is safe
+     * only in a session that has lived here all along, and has never had the operation.
      */
     private static void refuseIfInDoubt(ConnectSession session, ReattachExecuteRequest reattach) {
-        if (!reattach.hasClientObservedServerSideSessionId() && !session.hasOperation(reattach.getOperationId())) {
+        if (!session.hasOperation(reattach.getOperationId())
+                && (!session.isKnownAs(reattach.getClientObservedServerSideSessionId())
+                        || session.hasAbandoned(reattach.getOperationId()))) {
             throw new CodedException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The connection broke, and this gateway does not know whether the request took effect. "
-                            + "Start a new session. Repeat a load only with its key, or if CALL versions() lacks it.");
+                    "The connection broke, and this gateway does not know whether the request took effect. Start a new session.");
         }
     }
 
@@ -203,7 +203,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
      * which waits behind the handler, and so for the query to end.
      */
     private void abandonIfCancelled(ServerCall<?, ?> call, ExecutePlanRequest execution) {
-        if (isReattachable(execution)) {
+        if (RequestKeys.isReattachable(execution)) {
             departures.watch(call, sessionOf(execution), execution.getOperationId());
             return;
         }
@@ -213,11 +213,6 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
             }
         };
         Context.current().addListener(listener, Runnable::run);
-    }
-
-    static boolean isReattachable(ExecutePlanRequest execution) {
-        return execution.getRequestOptionsList().stream()
-                .anyMatch(option -> option.getReattachOptions().getReattachable());
     }
 
     static ConnectSession sessionOf(Message request) {
@@ -281,7 +276,8 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         return String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     }
 
-    static void refuse(ServerCall<?, ?> call, CodedException why) {
+    static void refuse(ServerCall<?, ?> call, CodedException refusal) {
+        CodedException why = DoubtInterceptor.refusalOf(call, refusal);
         // Never UNAVAILABLE, which the stock clients retry for ten minutes.
         Status status = switch (why.code()) {
             case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;

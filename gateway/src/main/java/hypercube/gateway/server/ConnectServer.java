@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.sparkproject.connect.grpc.InsecureChannelCredentials;
@@ -28,7 +29,9 @@ final class ConnectServer {
 
     private ConnectServer() {}
 
-    static Server start(SparkContext spark, ServerContext serverContext) throws IOException, GeneralSecurityException {
+    /** @param hasTakenOver until it is true, calls are held even if this gateway is the active one */
+    static Server start(SparkContext spark, ServerContext serverContext, BooleanSupplier hasTakenOver)
+            throws IOException, GeneralSecurityException {
         SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var departures = new DepartureWatcher();
@@ -59,6 +62,7 @@ final class ConnectServer {
         server.intercept(new CutOffInterceptor(serverContext.contact()));
         var standby = new StandbyInterceptor(
                 serverContext.leadership(),
+                hasTakenOver,
                 authentication,
                 serverContext.users().isPresent()
                         ? SecuritySettings.trustOwnCertificate(conf)
@@ -67,6 +71,7 @@ final class ConnectServer {
         server.addTransportFilter(standby).intercept(standby);
         // This one is for the other interceptors' refusals.
         server.intercept(new ErrorCodeInterceptor(spark));
+        server.intercept(new DoubtInterceptor());
         server.intercept(new LongErrorInterceptor());
         if (serverContext.users().isPresent()) {
             server.useTransportSecurity(

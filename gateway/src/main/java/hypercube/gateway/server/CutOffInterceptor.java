@@ -25,7 +25,7 @@ record CutOffInterceptor(ClusterContact contact) implements ServerInterceptor {
                 new CodedException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "The gateway is cut off from the cluster, and does not know whether the request took effect. "
-                                + "Try another gateway. Repeat a load only with its key."));
+                                + "Start a new session at another gateway."));
         contact.watchRequest(giveUp);
         // gRPC cancels the context of every call that has ended, well or not.
         Context.current().addListener(ended -> contact.forgetRequest(giveUp), Runnable::run);

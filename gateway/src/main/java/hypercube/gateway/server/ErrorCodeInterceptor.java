@@ -77,8 +77,7 @@ record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
     private static CodedException inDoubt() {
         return new CodedException(
                 ErrorCode.OUTCOME_UNKNOWN,
-                "The gateway is stopping, and does not know whether the request took effect. "
-                        + "Start a new session. Repeat a load only with its key.");
+                "The gateway is stopping, and does not know whether the request took effect. Start a new session.");
     }
 
     private void fail(ServerCall<?, ?> call, Status status, Throwable thrown, boolean asksForCode) {

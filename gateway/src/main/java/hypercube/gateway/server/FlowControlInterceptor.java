@@ -2,6 +2,7 @@ package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.sql.RequestKeys;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
@@ -32,7 +33,7 @@ record FlowControlInterceptor() implements ServerInterceptor {
                 if (message instanceof ExecutePlanResponse response
                         && response.hasArrowBatch()
                         && request.get() instanceof ExecutePlanRequest execution
-                        && !AuthInterceptor.isReattachable(execution)
+                        && !RequestKeys.isReattachable(execution)
                         && ConnectExecution.limitsUnreadRows(execution)) {
                     awaitReady(call, context);
                 }

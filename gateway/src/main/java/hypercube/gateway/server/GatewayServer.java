@@ -96,7 +96,8 @@ public final class GatewayServer {
         warmUp.start();
         WebTab.attach(spark, () -> RecentQueries.html(serverContext.queries().all()));
         GatewayNights.serve(serverContext, SparkSession.active());
-        ConnectServer.start(spark, serverContext);
+        var takeover = new Takeover(election);
+        ConnectServer.start(spark, serverContext, takeover::isDone);
         var watchdog = Watchdog.start(spark, serverContext);
         var warm = new AtomicBoolean();
         var store = new CompletableFuture<Store>();
@@ -105,6 +106,8 @@ public final class GatewayServer {
                 return Optional.of("it is opening the store");
             } else if (leadership.leader().isEmpty()) {
                 return Optional.of("ZooKeeper has not said which gateway is active");
+            } else if (leadership.isActive() && !takeover.isDone()) {
+                return Optional.of("it is taking the store over");
             } else if (!spark.isLocal() && leadership.isActive() && !executors.hasHadAny()) {
                 return Optional.of("no executor has started yet");
             }
@@ -117,6 +120,7 @@ public final class GatewayServer {
         }
         store.complete(VersionCatalog.of(session).store());
         serverContext.watchContact(store.join()::requireReachable);
+        leadership.whenActive(epoch -> takeover.carryOut(store.join(), epoch));
         warm.set(true);
         leadership.whenActive(epoch -> serverContext.layoutFollower().start(session));
         warmUp.storeOpened(store.join());

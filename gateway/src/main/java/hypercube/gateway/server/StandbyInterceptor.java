@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.sparkproject.connect.grpc.Attributes;
 import org.sparkproject.connect.grpc.ChannelCredentials;
 import org.sparkproject.connect.grpc.Context;
@@ -35,6 +36,7 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
     private record Route(Object connection, GatewayIdentity active) {}
 
     private final Leadership leadership;
+    private final BooleanSupplier hasTakenOver;
     private final AuthInterceptor authentication;
     private final ChannelCredentials credentials;
     private final Duration longestHold;
@@ -43,10 +45,12 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
 
     StandbyInterceptor(
             Leadership leadership,
+            BooleanSupplier hasTakenOver,
             AuthInterceptor authentication,
             ChannelCredentials credentials,
             Duration longestHold) {
         this.leadership = leadership;
+        this.hasTakenOver = hasTakenOver;
         this.authentication = authentication;
         this.credentials = credentials;
         this.longestHold = longestHold;
@@ -89,7 +93,7 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
     }
 
     private boolean servesHere() {
-        return leadership.isActive() && !leadership.expectsSuccessor();
+        return leadership.isActive() && hasTakenOver.getAsBoolean() && !leadership.expectsSuccessor();
     }
 
     private <Q, A> ServerCall.Listener<Q> holdUntilServed(
@@ -111,13 +115,32 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
             }
             leadership.awaitOtherLeader(leader, BETWEEN_TRIES);
         }
-        AuthInterceptor.refuse(
-                call,
-                new CodedException(
-                        ErrorCode.GATEWAY_UNAVAILABLE,
-                        "This gateway is a standby, and no active one has answered it for %d s. Try later."
-                                .formatted(longestHold.toSeconds())));
-        return new ServerCall.Listener<>() {};
+        String reason = leadership.isActive()
+                ? "This gateway has not been able to take the store over for %d s. Try later."
+                : "This gateway is a standby, and no active one has answered it for %d s. Try later.";
+        return refuseOnceRead(
+                call, new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, reason.formatted(longestHold.toSeconds())));
+    }
+
+    /** The request is read first, since the {@link DoubtInterceptor} takes a change's key from it. */
+    private static <Q, A> ServerCall.Listener<Q> refuseOnceRead(ServerCall<Q, A> call, CodedException why) {
+        call.request(1);
+        return new ServerCall.Listener<>() {
+            private boolean isRefused;
+
+            @Override
+            public void onMessage(Q request) {
+                onHalfClose();
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!isRefused) {
+                    isRefused = true;
+                    AuthInterceptor.refuse(call, why);
+                }
+            }
+        };
     }
 
     private ActiveGatewayChannel channelFor(Route route) {

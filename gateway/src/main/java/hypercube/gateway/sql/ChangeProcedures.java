@@ -92,10 +92,14 @@ final class ChangeProcedures {
 
     /** An analyst's keys are kept apart, or one could make another's load pass for a repeat. */
     static PublishConditions conditions(ProcedureCall call) {
-        Optional<String> key = call.find("key", String.class);
+        Optional<RequestKeys.Key> key = call.find("key", String.class)
+                .map(own -> new RequestKeys.Key(own, false))
+                .or(() -> RequestKeys.next(call.session()));
+        String prefix = call.user().mayDoAnything() ? "" : keyPrefix(call);
         return new PublishConditions(
-                call.user().mayDoAnything() ? key : key.map(own -> keyPrefix(call) + own),
-                call.find("if_version", Long.class));
+                key.map(any -> prefix + any.text()),
+                call.find("if_version", Long.class),
+                key.filter(RequestKeys.Key::isRecent).isPresent());
     }
 
     /**
@@ -108,13 +112,16 @@ final class ChangeProcedures {
 
     private static ProcedureResult publishing(
             ProcedureCall call, String text, boolean needsRoom, Supplier<ProcedureResult> work) {
+        if (call.find("key", String.class).isEmpty() && !call.procedure().name().equals("share")) {
+            RequestKeys.refuseIfResentUnnoticed(call.session());
+        }
         var saved = new AtomicReference<ProcedureResult>();
         try {
             return call.tracked(text, run -> {
                 refuseUnlessSaved(call, run.query(), needsRoom);
                 run.admit();
                 saved.set(work.get());
-                run.query().note("version", saved.get().rows()[0].getLong(0));
+                run.query().note("version", versionIn(saved.get()));
                 VersionScope.unsettle(call.session().sparkContext());
                 return saved.get();
             });
@@ -124,13 +131,20 @@ final class ChangeProcedures {
             }
             LoggerFactory.getLogger(ChangeProcedures.class).warn("Cannot tidy up after a saved version", failed);
             return saved.get();
+        } finally {
+            RequestKeys.advance(call.session(), Optional.ofNullable(saved.get()).map(ChangeProcedures::versionIn));
         }
+    }
+
+    private static long versionIn(ProcedureResult receipt) {
+        return receipt.rows()[0].getLong(0);
     }
 
     /** The quarantine and the store's reserve hold back new work, but never the answer that a key's version is saved. */
     private static void refuseUnlessSaved(ProcedureCall call, TrackedQuery query, boolean needsRoom) {
         Store store = VersionCatalog.of(call.session()).store();
-        Optional<String> key = conditions(call).key();
+        PublishConditions conditions = conditions(call);
+        Optional<String> key = conditions.key().filter(any -> !conditions.isKeyRecent());
         BooleanSupplier isNew = () -> key.flatMap(store::withKey).isEmpty();
         try {
             refuseIfQuarantined(call);

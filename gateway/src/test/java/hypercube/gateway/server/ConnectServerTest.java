@@ -38,7 +38,7 @@ class ConnectServerTest {
                 .getOrCreate()
                 .sparkContext();
         var server = ConnectServer.start(
-                spark, ServerContext.open(spark, new AvailableExecutors.Local(1), Optional.empty()));
+                spark, ServerContext.open(spark, new AvailableExecutors.Local(1), Optional.empty()), () -> true);
         var channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
                 .usePlaintext()
                 .build();

@@ -1,0 +1,116 @@
+package hypercube.gateway.sql;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.internals.ConnectExecution;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.sql.classic.SparkSession;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Gives a key to each change that a client sends without one, so that a change whose answer is lost can be repeated.
+ *
+ * <p>The key is the id that the client gave its operation, unless one of our own clients has chosen it by a tag. A script's
+ * later changes get that key with {@code /2}, {@code /3} and so on.
+ */
+public final class RequestKeys {
+    /** Followed by a key, this is a tag of a request, or of an embedded session's thread. */
+    public static final String TAG = "hypercube-key:";
+
+    private static final String MAY_BE_RESENT_UNNOTICED = "hypercube-unnamed-operation";
+    private static final int REMEMBERED_OPERATIONS = 10_000;
+
+    /** @param isRecent whether it was made up in a session of this gateway's */
+    record Key(String text, boolean isRecent) {}
+
+    private record Uses(String key, int count) {}
+
+    private static final ThreadLocal<Uses> USES = ThreadLocal.withInitial(() -> new Uses("", 0));
+    private static final ThreadLocal<ExecutePlanRequest> REQUEST = new ThreadLocal<>();
+    private static final Cache<List<String>, Long> SAVED_VERSIONS =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_OPERATIONS).build();
+
+    private RequestKeys() {}
+
+    /**
+     * A stock client that cannot reattach names no operation, and sends its request again when its connection breaks.
+     *
+     * @param isOwnClient ours never do that
+     */
+    public static ExecutePlanRequest withOperationId(ExecutePlanRequest request, boolean isOwnClient) {
+        if (request.hasOperationId()) {
+            return request;
+        }
+        var named = request.toBuilder().setOperationId(UUID.randomUUID().toString());
+        return (isOwnClient || isReattachable(request) ? named : named.addTags(MAY_BE_RESENT_UNNOTICED)).build();
+    }
+
+    public static boolean isReattachable(ExecutePlanRequest request) {
+        return request.getRequestOptionsList().stream()
+                .anyMatch(option -> option.getReattachOptions().getReattachable());
+    }
+
+    /** Empty unless a recent operation of this gateway's has published a version, or found one under its key. */
+    public static Optional<Long> lastVersionSavedBy(String sessionId, String operationId) {
+        return Optional.ofNullable(SAVED_VERSIONS.getIfPresent(List.of(sessionId, operationId)));
+    }
+
+    /** That of this thread's next change. Empty only in an embedded session that has chosen none. */
+    static Optional<Key> next(SparkSession session) {
+        return first(session).map(key -> {
+            int earlier = usesOf(key);
+            return earlier == 0 ? key : new Key(key.text() + "/" + (earlier + 1), key.isRecent());
+        });
+    }
+
+    /** For a change that has no key of its own, and that would do harm twice. */
+    static void refuseIfResentUnnoticed(SparkSession session) {
+        if (requestOf(session)
+                .filter(request -> request.getTagsList().contains(MAY_BE_RESENT_UNNOTICED))
+                .isPresent()) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "With reattachable execution off, this client could send a change twice. Turn it on, or give the change a key, as in CALL change('INSERT ...', key => 'k').");
+        }
+    }
+
+    /** Follows each change, with or without a key of its own. One that has failed may have used its key too. */
+    static void advance(SparkSession session, Optional<Long> savedVersion) {
+        first(session).ifPresent(key -> USES.set(new Uses(key.text(), usesOf(key) + 1)));
+        savedVersion.ifPresent(version -> requestOf(session)
+                .ifPresent(request ->
+                        SAVED_VERSIONS.put(List.of(request.getSessionId(), request.getOperationId()), version)));
+    }
+
+    private static Optional<Key> first(SparkSession session) {
+        Optional<ExecutePlanRequest> request = requestOf(session);
+        Collection<String> tags =
+                request.isPresent() ? request.get().getTagsList() : CollectionConverters.asJava(session.getTags());
+        return tags.stream()
+                .filter(tag -> tag.startsWith(TAG))
+                .findFirst()
+                .map(tag -> new Key(tag.substring(TAG.length()), false))
+                // Spark refuses a request that names another gateway's side of its session.
+                .or(() -> request.map(
+                        named -> new Key(named.getOperationId(), named.hasClientObservedServerSideSessionId())));
+    }
+
+    private static int usesOf(Key key) {
+        return USES.get().key().equals(key.text()) ? USES.get().count() : 0;
+    }
+
+    /** It is remembered, since Spark forgets the execution of a client that has left. */
+    private static Optional<ExecutePlanRequest> requestOf(SparkSession session) {
+        if (REQUEST.get() == null && ConnectExecution.ownsThisThread()) {
+            REQUEST.set((ExecutePlanRequest)
+                    ConnectExecution.ofThisThread(session.sparkContext()).request());
+        }
+        return Optional.ofNullable(REQUEST.get());
+    }
+}
