@@ -2,6 +2,7 @@ package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.gateway.leadership.Election;
+import hypercube.spark.fixes.StagedWrites;
 import hypercube.store.Store;
 import hypercube.store.version.WriterFence;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class Takeover {
         while (true) {
             try {
                 if (election.isEmpty() || claim(store.fence(), election.get(), epoch)) {
+                    StagedWrites.guardCommits(() -> requireNoSuccessor(store));
                     store.beginServing();
                     isDone = true;
                 }
@@ -44,6 +46,14 @@ final class Takeover {
                 Uninterruptibles.sleepUninterruptibly(BETWEEN_TRIES);
             }
         }
+    }
+
+    /** A write to files that has passed this check fails its folder's readers, until it commits or the next write undoes it. */
+    private static void requireNoSuccessor(Store store) {
+        store.onDisk(() -> {
+            store.fence().requireNoSuccessor();
+            return null;
+        });
     }
 
     /** A higher epoch in the store is a successor's, or one that ZooKeeper has forgotten. Only ZooKeeper can tell which. */

@@ -127,6 +127,23 @@ class InterruptedWritesTest {
 
     @ParameterizedTest
     @MethodSource("writes")
+    void aDeposedGatewaysWriteChangesNothing(String disk, Form form) throws IOException {
+        Path fresh = createTable(disk, form).suffix("-new");
+        StagedWrites.guardCommits(() -> {
+            throw new IllegalStateException("deposed");
+        });
+        try {
+            assertThrows(Exception.class, () -> spark.sql(form.sql));
+            assertThrows(Exception.class, () -> spark.range(1).write().parquet(fresh.toString()));
+        } finally {
+            StagedWrites.guardCommits(() -> {});
+        }
+        assertEquals(OLD, ids());
+        assertFalse(exists(new Path(fresh, "_SUCCESS")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
     void aWriteThatFailsChangesNothing(String disk, Form form) throws IOException {
         Path folder = createTable(disk, form);
         for (int step = 1; ; step++) {

@@ -87,13 +87,22 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
       !replacesPartitions && settings.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)
     val newFolder = new NewFolder(files, root, child(ownFolder, WriteLog.DraftFolder), staged)
     val isPublished = overwritten.isEmpty && !statement.exists(_.hasTable) && newFolder.isPossible &&
-      newFolder.publish(marksSuccess, patience, () => requireStarted(files))
+      newFolder.publish(
+        marksSuccess,
+        patience,
+        () => {
+          StagedWrites.guard.run()
+          requireStarted(files)
+        })
     if (!isPublished) {
       if (replaced(root) && files.isFile(root)) wrapInFolder(files, root)
       new WriteCommit(files, root, jobId, staged, replaced, patience).run(
         mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
         marksSuccess = marksSuccess,
-        beforeCommit = () => statement.foreach(_.registerPartitions(root, folders))
+        beforeCommit = () => {
+          StagedWrites.guard.run()
+          statement.foreach(_.registerPartitions(root, folders))
+        }
       )
     }
     tidy(new WriteLog(files, root, jobId).discardStaged())
@@ -179,6 +188,11 @@ object StagedWrites {
   def makeDefaultIn(conf: SparkConf): Unit =
     if (!CommitterSettings.exists(conf.contains))
       conf.set(SQLConf.FILE_COMMIT_PROTOCOL_CLASS.key, classOf[StagedWrites].getName)
+
+  @volatile private var guard: Runnable = () => ()
+
+  /** Has every write of this process run a check just before it commits. One that throws undoes the write. */
+  def guardCommits(check: Runnable): Unit = guard = check
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"

@@ -75,7 +75,8 @@ public final class WriterFence {
         return version + claim.map(own -> "." + own.mark()).orElse("");
     }
 
-    void requireNoSuccessor() throws IOException {
+    /** Throws GATEWAY_UNAVAILABLE if a higher epoch than this process's has been claimed. */
+    public void requireNoSuccessor() throws IOException {
         Optional<Claim> own = claim;
         if (own.isPresent() && highestEpoch(own.get().group()) > own.get().epoch()) {
             throw new CodedException(
