@@ -64,7 +64,8 @@ class LongHistoryTest {
         assertEquals(next, history.withRecentKey("repeat").orElseThrow().number());
 
         writeManifests("restored");
-        Files.delete(folder.resolve("versions/" + next));
+        disk.delete(VersionHistory.manifestOf(next));
+        disk.delete(VersionHistory.witnessOf(next));
         assertEquals(5, history.withRecentKey("restored-5").orElseThrow().number());
     }
 
