@@ -82,8 +82,13 @@ final class QueryCommand extends ClientCommand {
         if (out == null && ShellInterpreter.describes(sql)) {
             options.applyTo(gateways);
             ResultTable table = gateways.withFailover(gateway -> gateway.withResultOf(sql, ResultTable::of));
-            console.result(
-                    Map.of("status", "complete", "columns", table.columns(), "rows", table.rows()), table.in(format));
+            console.result(fieldsOf(table), table.in(format));
+            return;
+        }
+        if (out == null && repeat == 1 && ShellInterpreter.isCall(sql)) {
+            options.applyTo(gateways);
+            ShellInterpreter.ResultListener output = (table, text) -> console.result(fieldsOf(table), text);
+            new ShellInterpreter(gateways, watcher, console.progress(), format, output).runOnce(sql);
             return;
         }
         if (out != null && format == ResultTable.OutputFormat.JSON) {
@@ -113,6 +118,10 @@ final class QueryCommand extends ClientCommand {
             var report = publish(sql, ResultDestination.of(out), gateways, watcher);
             console.receipt(report, PreviewReply.summary(report) + " The result is in " + out + ".");
         }
+    }
+
+    private static Map<String, Object> fieldsOf(ResultTable table) {
+        return Map.of("status", "complete", "columns", table.columns(), "rows", table.rows());
     }
 
     private void change(String sql, Console console, FailoverSession gateways, ProgressWatcher watcher) {

@@ -60,6 +60,13 @@ class CommandsTest {
     }
 
     @Test
+    void theGuidesDailyExpiryRuns() throws Exception {
+        var expiry = terminal.json("query", "CALL expire(keep => 10, older_than_hours => 48)");
+        assertEquals("complete", expiry.get("status").asText());
+        assertTrue(expiry.get("columns").toString().contains("version"), expiry::toString);
+    }
+
+    @Test
     void textBeyondAsciiSurvivesALocaleThatIsNotInstalled() throws Exception {
         String launcher = Terminal.ROOT.resolve("hypercube").toString();
         for (String locale : List.of("LANG=xx_XX.UTF-8", "LANG=xx_XX.UTF-8 LC_CTYPE=C.UTF-8")) {

@@ -104,6 +104,15 @@ public final class ShellInterpreter {
         return CHANGES.contains(StatementSplitter.mainVerbOf(sql));
     }
 
+    public static boolean isCall(String sql) {
+        return StatementSplitter.verbOf(sql).equals("call");
+    }
+
+    /** Sends one statement that may not be safe to repeat, and gives its result to the listener. */
+    public void runOnce(String sql) {
+        printReceipt(atMostOnce(sql));
+    }
+
     static boolean isCommand(String text) {
         return text.stripLeading().startsWith(".");
     }
@@ -215,7 +224,7 @@ public final class ShellInterpreter {
                 || SqlLexer.afterComments(PINNING, sql).lookingAt()) {
             print(inSession(gateway -> statement(sql, UUID.randomUUID().toString(), gateway, () -> {})));
         } else {
-            printReceipt(atMostOnce(sql));
+            runOnce(sql);
         }
     }
 
@@ -249,9 +258,7 @@ public final class ShellInterpreter {
             var failure = CodedFailure.of(failed);
             boolean mistake = failure.code() == ErrorCode.BAD_SQL;
             // A call has run by the time it is accepted. A query within EXECUTE IMMEDIATE runs only when it is read.
-            boolean certain = accepted.get()
-                    ? mistake && !StatementSplitter.verbOf(sql).equals("call")
-                    : mistake || GatewaySession.isAnswer(failed);
+            boolean certain = accepted.get() ? mistake && !isCall(sql) : mistake || GatewaySession.isAnswer(failed);
             if (certain && failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw failed;
             }
