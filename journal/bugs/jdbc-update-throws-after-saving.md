@@ -24,3 +24,6 @@ JDBC itself says that `executeQuery` is not for changes, and tools send them by 
 **Test.** `RemoteCommandsTest.aChangeGivesTheJdbcDriverNoColumns` checks the driver's condition through the JVM client, since the driver is no dependency.
 
 **Cost.** A JDBC program, or a JVM client with a name of its own, that read the receipt of a plain statement must use `CALL change`. A `CALL` always has columns, so `executeUpdate` still throws after one.
+
+**What stays.** The table shows that no gateway can do better. The three methods send the same bytes, and the driver throws by itself once it has the whole answer. An answer has columns or has none,
+so either `executeQuery` or `executeUpdate` throws after saving, unless every change from JDBC is refused. The known issue `jdbc-throws-after-saving` has a test.

@@ -10,6 +10,7 @@ import hypercube.cli.client.GatewayProcess;
 import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.result.ResultParts;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -366,6 +367,17 @@ class RemoteCommandsTest {
                             .collectAsList()
                             .toString());
             assertEquals(3L, session.sql("DROP TABLE " + table).first().<Long>getAs("rows_before"));
+        }
+    }
+
+    /** Its {@code executeQuery} sends the same request as its {@code executeUpdate}, and throws if there are no columns. */
+    @Test
+    @KnownIssue(name = "jdbc-throws-after-saving", failsWith = "executeQuery would throw")
+    void theJdbcDriverNeverThrowsAfterAChangeIsSaved() throws IOException {
+        try (var session = SessionFactory.remote(gateway.url() + "/;user_agent=Spark%20Connect%20JDBC")) {
+            int columns = session.sql("CREATE TABLE by_query (x INT)").columns().length;
+            session.sql("DROP TABLE by_query");
+            assertTrue(columns > 0, "executeQuery would throw");
         }
     }
 
