@@ -93,6 +93,29 @@ def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, a
         open_session(channel, token, ids[-1])
 
 
+def test_the_sessions_of_ended_programs_make_room_for_new_ones(gateway, channel, add_user):
+    token, staying = add_user("scripter"), str(uuid.uuid4())
+    open_session(channel, token, staying)
+    trust = grpc.ssl_channel_credentials((gateway.folder / "cert.pem").read_bytes())
+    gone = [str(uuid.uuid4()) for _ in range(SESSIONS - 1)]
+    with grpc.secure_channel(f"localhost:{gateway.port}", trust, [("grpc.use_local_subchannel_pool", 1)]) as ending:
+        for session_id in gone:
+            open_session(ending, token, session_id)
+
+    def opens():
+        with contextlib.suppress(grpc.RpcError):
+            open_session(channel, token, str(uuid.uuid4()))
+            return True
+
+    deadline = time.monotonic() + 60
+    while not opens():
+        assert time.monotonic() < deadline, "the ended program's sessions still count"
+    open_session(channel, token, staying)
+    open_session(channel, token, gone[1])
+    with pytest.raises(grpc.RpcError, match="SESSION_CLOSED"):
+        open_session(channel, token, gone[0])
+
+
 def test_a_revoked_users_sessions_do_not_count_against_the_next_of_that_name(channel, admin, add_user):
     for _ in range(2):
         token = add_user("namesake")

@@ -90,7 +90,10 @@ public enum GatewaySetting {
             "How many queries an analyst runs at once on a gateway, unless given a limit of their own."),
     ANALYST_WAITING(
             "gateway.analyst.waiting", "32", "How many more of an analyst's queries may wait. Others are refused."),
-    ANALYST_SESSIONS("gateway.analyst.sessions", "64", "How many sessions an analyst may have open on a gateway."),
+    ANALYST_SESSIONS(
+            "gateway.analyst.sessions",
+            "64",
+            "How many sessions an analyst may have open on a gateway. At the limit, the oldest that has lost its connection is ended."),
     ANALYST_ROWS(
             "gateway.analyst.estimatedRows",
             "100000000000",

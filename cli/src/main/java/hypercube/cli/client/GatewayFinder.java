@@ -84,6 +84,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
             if (limit == null) {
                 limit = clock.instant().plus(PATIENCE);
             } else if (clock.instant().isAfter(limit)) {
+                passOnLimit(calls);
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "No gateway answers at %s, or none reaches the cluster. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
@@ -138,6 +139,14 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
     private static void hangUp(Connecting call) {
         call.answer.whenComplete((capacity, failed) -> call.gateway.giveUp("it was not chosen"));
+    }
+
+    private static void passOnLimit(List<Connecting> failed) {
+        for (Connecting call : failed) {
+            if (call.failure().code() == ErrorCode.LIMIT_REACHED) {
+                throw call.failure().exception();
+            }
+        }
     }
 
     private static void rejectBadCredentials(List<Connecting> failed) {

@@ -399,6 +399,19 @@ class FailoverTest {
         }
         busy.interpreter.cancel();
         assertEquals(ErrorCode.OUTCOME_UNKNOWN, call.join().code());
+        assertTrue(
+                call.join().message().matches("(?s).*key => '[0-9a-f-]{36}'.*"),
+                call.join().message());
+    }
+
+    @Test
+    void aLoadWithoutAKeyGetsTheOneThatTheShellWouldName() throws IOException {
+        var gateways = FailoverSession.remote(gateway.urls(), new ProgressLine(System.err, ProgressLine.Screen.PLAIN));
+        OPENED.add(gateways);
+        String load = load("keyed", "x\n1\n", true);
+        gateways.current().withResultOf(load, "chosen", ResultTable::of);
+        var client = new Client(load.replace(");", ", key => 'chosen');"));
+        assertEquals("1", client.ask("SELECT count(*) FROM keyed"));
     }
 
     @Test

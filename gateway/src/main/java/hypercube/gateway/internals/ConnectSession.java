@@ -2,6 +2,7 @@ package hypercube.gateway.internals;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.classic.SparkSession;
@@ -10,6 +11,7 @@ import org.apache.spark.sql.connect.service.SessionKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
 import scala.Option;
+import scala.jdk.javaapi.OptionConverters;
 
 /** A client's session in Spark Connect, which may or may not be open. */
 public record ConnectSession(String user, String id) {
@@ -22,6 +24,23 @@ public record ConnectSession(String user, String id) {
 
     public boolean isOpen() {
         return all().getIsolatedSessionIfPresent(key()).isDefined();
+    }
+
+    public Optional<SparkSession> ifOpen() {
+        return OptionConverters.toJava(all().getIsolatedSessionIfPresent(key())).map(holder -> holder.session());
+    }
+
+    /** A client that comes back to it gets Spark's SESSION_CLOSED. */
+    public void close() {
+        all().closeSession(key(), false);
+    }
+
+    public boolean hasRunningOperation() {
+        return SparkConnectService$.MODULE$
+                .executionManager()
+                .listExecuteHolders()
+                .exists(holder -> holder.sessionHolder().key().equals(key())
+                        && !holder.responseObserver().completed());
     }
 
     /** Opens it if need be. Throws if it has been closed, or if its id is malformed. */

@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
@@ -47,7 +48,8 @@ import org.sparkproject.connect.protobuf.Message;
  * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. This
  * interceptor puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
  */
-record AuthInterceptor(ServerContext serverContext, SparkContext spark, DepartureWatcher departures)
+record AuthInterceptor(
+        ServerContext serverContext, SparkContext spark, DepartureWatcher departures, DesertedSessions deserted)
         implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -67,8 +69,9 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        if (!knowsCaller(call, headers)) {
-            return new ServerCall.Listener<>() {};
+        Optional<ServerCall.Listener<Q>> ofStranger = refuseUnlessKnown(call, headers);
+        if (ofStranger.isPresent()) {
+            return ofStranger.get();
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
             private boolean refused;
@@ -103,6 +106,9 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
 
             private void open(Optional<User> user) {
                 openSessionOf(accepted, user, tokenIn(headers));
+                if (accepted != null) {
+                    deserted.noteCall(call, sessionOf(accepted));
+                }
                 if (accepted != null && headers.containsKey(ConnectService.FORWARDED_TO)) {
                     noteForwarding(sessionOf(accepted));
                 }
@@ -129,9 +135,15 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
         };
     }
 
-    /** Refuses the call unless its token is good. */
-    boolean knowsCaller(ServerCall<?, ?> call, Metadata headers) {
-        return passes(call, headers, user -> {});
+    /** Empty if the call's token is good, and otherwise the listener that refuses it. A wrong token's request is not read. */
+    <Q, A> Optional<ServerCall.Listener<Q>> refuseUnlessKnown(ServerCall<Q, A> call, Metadata headers) {
+        return refusalOf(call, headers, user -> {}).map(why -> {
+            if (why.code() != ErrorCode.BAD_CREDENTIALS) {
+                return refuseOnceRead(call, why);
+            }
+            refuse(call, why);
+            return new ServerCall.Listener<Q>() {};
+        });
     }
 
     /**
@@ -139,17 +151,22 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
      * a client can hold a call open for as long as it likes, and the token may be replaced meanwhile.
      */
     private boolean passes(ServerCall<?, ?> call, Metadata headers, Consumer<Optional<User>> step) {
+        Optional<CodedException> refusal = refusalOf(call, headers, step);
+        refusal.ifPresent(why -> refuse(call, why));
+        return refusal.isEmpty();
+    }
+
+    private Optional<CodedException> refusalOf(ServerCall<?, ?> call, Metadata headers, Consumer<Optional<User>> step) {
         Optional<User> user = Optional.empty();
         try {
             user = serverContext.users().map(users -> users.authenticate(tokenIn(headers)));
             step.accept(user);
-            return true;
+            return Optional.empty();
         } catch (CodedException refusal) {
             if (user.isPresent() || BAD_TOKENS_LOGGED_PER_SECOND.tryAcquire()) {
                 audit(call, user.map(User::name).orElse(addressOf(call)), refusal);
             }
-            refuse(call, refusal);
-            return false;
+            return Optional.of(refusal);
         }
     }
 
@@ -259,10 +276,12 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
                             : new LeftSessions(token, new HashSet<>(ids)));
             left.ids().retainAll(ids);
             int open = ids.size() - left.ids().size();
-            if (!wanted.isOpen() && open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
+            if (!wanted.isOpen()
+                    && open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())
+                    && !deserted.endOldest(wanted.user(), Sets.difference(ids, left.ids()))) {
                 throw new CodedException(
                         ErrorCode.LIMIT_REACHED,
-                        "%s already has %d sessions. Stop one.".formatted(wanted.user(), open));
+                        "%s already has %d sessions. Stop one, or end its program.".formatted(wanted.user(), open));
             }
             return wanted.open();
         }
@@ -274,6 +293,27 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark, Departur
 
     private static String addressOf(ServerCall<?, ?> call) {
         return String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    }
+
+    /** The request is read first, since the {@link DoubtInterceptor} takes a change's key from it. */
+    static <Q, A> ServerCall.Listener<Q> refuseOnceRead(ServerCall<Q, A> call, CodedException why) {
+        call.request(1);
+        return new ServerCall.Listener<>() {
+            private boolean isRefused;
+
+            @Override
+            public void onMessage(Q request) {
+                onHalfClose();
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!isRefused) {
+                    isRefused = true;
+                    refuse(call, why);
+                }
+            }
+        };
     }
 
     static void refuse(ServerCall<?, ?> call, CodedException refusal) {

@@ -35,6 +35,7 @@ final class ConnectServer {
         SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var departures = new DepartureWatcher();
+        var deserted = new DesertedSessions();
         var server = NettyServerBuilder.forAddress(address)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
@@ -42,6 +43,7 @@ final class ConnectServer {
                 .keepAliveTime(SECONDS_UNTIL_PING, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addTransportFilter(departures)
+                .addTransportFilter(deserted)
                 .addService(ConnectService.start(spark));
         server.intercept(new FlowControlInterceptor());
         // Spark's failures are kept by a session, whose user is known only after authentication.
@@ -57,7 +59,7 @@ final class ConnectServer {
                     .watch(server);
         });
         // The last to be added is the first to be passed, so unauthenticated clients are never logged.
-        var authentication = new AuthInterceptor(serverContext, spark, departures);
+        var authentication = new AuthInterceptor(serverContext, spark, departures, deserted);
         server.intercept(authentication);
         server.intercept(new CutOffInterceptor(serverContext.contact()));
         var standby = new StandbyInterceptor(

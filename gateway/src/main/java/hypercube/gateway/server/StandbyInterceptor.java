@@ -66,9 +66,8 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
             return next.startCall(call, headers);
         }
         try {
-            if (authentication.knowsCaller(call, headers)) {
-                return holdUntilServed(call, headers, next);
-            }
+            Optional<ServerCall.Listener<Q>> refused = authentication.refuseUnlessKnown(call, headers);
+            return refused.isPresent() ? refused.get() : holdUntilServed(call, headers, next);
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
             call.close(Status.UNAVAILABLE, new Metadata());
@@ -118,29 +117,8 @@ final class StandbyInterceptor extends ServerTransportFilter implements ServerIn
         String reason = leadership.isActive()
                 ? "This gateway has not been able to take the store over for %d s. Try later."
                 : "This gateway is a standby, and no active one has answered it for %d s. Try later.";
-        return refuseOnceRead(
+        return AuthInterceptor.refuseOnceRead(
                 call, new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, reason.formatted(longestHold.toSeconds())));
-    }
-
-    /** The request is read first, since the {@link DoubtInterceptor} takes a change's key from it. */
-    private static <Q, A> ServerCall.Listener<Q> refuseOnceRead(ServerCall<Q, A> call, CodedException why) {
-        call.request(1);
-        return new ServerCall.Listener<>() {
-            private boolean isRefused;
-
-            @Override
-            public void onMessage(Q request) {
-                onHalfClose();
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!isRefused) {
-                    isRefused = true;
-                    AuthInterceptor.refuse(call, why);
-                }
-            }
-        };
     }
 
     private ActiveGatewayChannel channelFor(Route route) {
