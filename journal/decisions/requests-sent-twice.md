@@ -25,3 +25,5 @@ retried as before, because a gateway that still has their session knows that it 
 
 A client that turns reattachable execution off retries without any operation id. Nothing can tell that from a deliberate second
 call, so only a key protects its loads. We read this in the client's source, and did not run it.
+
+Such a client's keyless changes [have since been refused](writes-in-doubt.md), and every other change has its operation's id as its key.

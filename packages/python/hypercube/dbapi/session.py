@@ -114,7 +114,7 @@ def _error_of(failure: Exception, key: str | None) -> Error:
         code not in ("GATEWAY_UNAVAILABLE", "CANCELLED") if is_from_statement else code in ("FORBIDDEN", "BAD_SQL")
     )
     if key and (not is_certain or code == "OUTCOME_UNKNOWN"):
-        advice = f"The statement may take effect, or may have. Repeat a change only by execute(..., key='{key}')."
+        advice = f"The statement may have taken effect, or may yet. Repeat a change only by execute(..., key='{key}')."
         return OperationalError("OUTCOME_UNKNOWN", f"{advice} It ended with {code}: {reason}", is_disconnected, key)
     return coded("GATEWAY_UNAVAILABLE" if code == "OUTCOME_UNKNOWN" else code, reason, is_disconnected)
 
