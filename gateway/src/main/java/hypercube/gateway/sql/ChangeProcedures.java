@@ -225,7 +225,16 @@ final class ChangeProcedures {
         VersionCatalog catalog = VersionCatalog.of(call.session());
         TableName name = nameToChange(call, target);
         refuseIfPinned(call);
-        return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), edit)));
+        Consumer<TableDraft> checked = edit.andThen(draft -> stopIfAnswered(call));
+        return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), checked)));
+    }
+
+    /** A limit on planning refuses the request at once, and its thread may finish planning before it can be stopped. */
+    private static void stopIfAnswered(ProcedureCall call) {
+        if (ConnectExecution.ownsThisThread()
+                && ConnectExecution.ofThisThread(call.session().sparkContext()).isAnswered()) {
+            throw new CodedException(ErrorCode.CANCELLED, "The client has been told that the request has failed.");
+        }
     }
 
     private static void refuseIfPinned(ProcedureCall call) {
