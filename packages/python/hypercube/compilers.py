@@ -1,9 +1,10 @@
 """How SQLAlchemy's expressions, types and tables are written in Spark SQL."""
 
 import re
+from collections.abc import Iterable
 from typing import Any
 
-from sqlalchemy import Column, PrimaryKeyConstraint, Select, exc, types
+from sqlalchemy import BinaryExpression, Column, PrimaryKeyConstraint, Select, exc, types
 from sqlalchemy.schema import CreateIndex
 from sqlalchemy.sql import compiler
 
@@ -12,6 +13,7 @@ RESERVED = compiler.RESERVED_WORDS | set(
     """anti by cluster distribute exists fetch filter grouping interval lateral minus pivot qualify recursive semi since
     sort sweep tablesample unpivot values window""".split()
 )
+QUOTED = re.compile(r"'[^']*(?:''[^']*)*'")
 
 
 class Identifiers(compiler.IdentifierPreparer):
@@ -31,11 +33,35 @@ class StatementCompiler(compiler.SQLCompiler):
         return f"SELECT {', '.join('NULL' for _ in element_types or [None])} WHERE false"
 
     def render_literal_value(self, value: Any, type_: Any) -> str:
-        """For `literal_binds`. A backslash begins an escape in Spark's strings."""
+        """For `literal_binds`. A type quotes any text by the standard, but a backslash begins an escape in Spark."""
         text = super().render_literal_value(value, type_)
-        if not isinstance(value, str) or not text.startswith("'"):
-            return text
-        return "'" + text[1:-1].replace("\\", "\\\\").replace("''", "\\'").replace("${", "$' '{") + "'"
+        if QUOTED.fullmatch(text):
+            return "'" + text[1:-1].replace("\\", "\\\\").replace("''", "\\'").replace("${", "$' '{") + "'"
+        # After a minus, a second one would begin a comment.
+        return f"({text})" if text.startswith("-") else text
+
+    def visit_concat_op_binary(self, binary: BinaryExpression[Any], operator: Any, **options: Any) -> str:
+        """Spark's || binds as tightly as + and -, where SQLAlchemy takes it to bind less."""
+        return self._concat([binary.left, binary.right], options)
+
+    def visit_concat_op_expression_clauselist(self, parts: Any, operator: Any, **options: Any) -> str:
+        return self._concat(parts.clauses, options)
+
+    def _concat(self, parts: Iterable[Any], options: dict[str, Any]) -> str:
+        return f"concat({', '.join(self.process(part, **options) for part in parts)})"
+
+    def visit_floordiv_binary(self, binary: BinaryExpression[Any], operator: Any, **options: Any) -> str:
+        """Spark's / gives a DOUBLE for integers, and rounds decimals."""
+        kinds = [side.type._unwrapped_dialect_impl(self.dialect) for side in (binary.left, binary.right)]
+        if any(isinstance(kind, types.Float) for kind in kinds):
+            template = "FLOOR({a} / {b})"
+        elif all(isinstance(kind, types.Integer) for kind in kinds):
+            template = "({a} div {b} - if(sign({a} % {b}) = -sign({b}), 1, 0))"
+        else:
+            # div refuses a DOUBLE, which a value of unknown type may be. So the remainder corrects a first quotient.
+            template = "(FLOOR({a} / {b}) + FLOOR(DOUBLE({a} - FLOOR({a} / {b}) * {b}) / {b}))"
+        a, b = (f"({self.process(side, **options)})" for side in (binary.left, binary.right))
+        return template.format(a=a, b=b)
 
 
 class TableCompiler(compiler.DDLCompiler):
@@ -60,6 +86,9 @@ class TypeCompiler(compiler.GenericTypeCompiler):
 
     visit_CHAR = visit_NCHAR = visit_NVARCHAR = visit_TEXT = visit_CLOB = visit_VARCHAR
 
+    def visit_uuid(self, type_: types.Uuid[Any], **options: Any) -> str:
+        return "STRING"
+
     def visit_BLOB(self, type_: types.LargeBinary, **options: Any) -> str:
         return "BINARY"
 
@@ -82,6 +111,9 @@ class TypeCompiler(compiler.GenericTypeCompiler):
         return "TIMESTAMP_LTZ" if type_.timezone else "TIMESTAMP_NTZ"
 
     visit_DATETIME = visit_TIMESTAMP
+
+    def visit_INTERVAL(self, type_: Any, **options: Any) -> str:
+        return "INTERVAL DAY TO SECOND"
 
     def visit_ARRAY(self, type_: types.ARRAY[Any], **options: Any) -> str:
         depth = type_.dimensions or 1

@@ -1,11 +1,12 @@
 """SQLAlchemy's dialect for URLs such as hypercube://gateway:15002: connecting, and reflecting the store's tables."""
 
+import re
 from typing import Any
 
 from sqlalchemy import URL, Connection, exc, types
 from sqlalchemy.engine import default, reflection
 
-from hypercube import compilers, dbapi
+from hypercube import compilers, dbapi, value_types
 from hypercube.dbapi.type_objects import base_name
 
 SCALARS: dict[str, types.TypeEngine[Any]] = {
@@ -52,6 +53,7 @@ class HypercubeDialect(default.DefaultDialect):
     statement_compiler = compilers.StatementCompiler
     ddl_compiler = compilers.TableCompiler
     type_compiler_cls = compilers.TypeCompiler
+    colspecs = value_types.BY_GENERIC_TYPE
 
     supports_statement_cache = True
     supports_native_boolean = True
@@ -174,6 +176,8 @@ def _type_of(type_code: str) -> types.TypeEngine[Any]:
     if name == "decimal":
         precision, scale = inside.split(",")
         return types.DECIMAL(int(precision), int(scale))
+    if re.fullmatch("interval (day|hour|minute|second).*", type_code):
+        return types.Interval()
     if name == "array" and base_name(inside) != "array":
         return types.ARRAY(_type_of(inside))
     return SCALARS[name].copy() if name in SCALARS else SparkType(type_code)

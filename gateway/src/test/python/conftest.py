@@ -3,11 +3,13 @@
 import atexit
 import datetime
 import functools
+import importlib
 import json
 import os
 import pathlib
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -187,3 +189,13 @@ def add_user(admin):
 @pytest.fixture(scope="session")
 def ann(gateway, add_user):
     return gateway.connect(add_user("ann"))
+
+
+@pytest.fixture(scope="session")
+def dbapi(tmp_path_factory):
+    """The client as pip installs it, for the tests in tools/."""
+    folder, client = tmp_path_factory.mktemp("installed"), pathlib.Path(__file__).parents[4] / "packages/client"
+    install = "-m pip install --quiet --disable-pip-version-check --no-deps --no-index --no-build-isolation --target"
+    subprocess.run([sys.executable, *install.split(), folder, client], check=True)
+    sys.path.insert(0, str(folder))
+    return importlib.import_module("hypercube.dbapi")

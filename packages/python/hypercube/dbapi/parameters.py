@@ -79,6 +79,15 @@ def _plain(value: Any) -> Any:
         if value.nanosecond if isinstance(value, pandas.Timestamp) else value.nanoseconds:
             raise ValueError(f"{value} has nanoseconds. Round it to microseconds.")
         return value.to_pydatetime() if isinstance(value, pandas.Timestamp) else value.to_pytimedelta()
+    # A subclass, such as pendulum's, may have arithmetic of its own.
+    if isinstance(value, datetime.datetime):
+        offset = value.utcoffset()
+        zone = None if offset is None else datetime.timezone(offset)
+        return datetime.datetime(*value.timetuple()[:6], value.microsecond, zone)
+    if isinstance(value, datetime.date):
+        return datetime.date.fromordinal(value.toordinal())
+    if isinstance(value, datetime.timedelta):
+        return datetime.timedelta.__add__(datetime.timedelta(), value)
     return value.item() if isinstance(value, numpy.generic) else value
 
 
