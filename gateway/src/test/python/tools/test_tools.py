@@ -27,15 +27,6 @@ LARGE = "SELECT id, uuid() FROM range(0, 200000, 1, 4)"
 
 
 @pytest.fixture(scope="module")
-def dbapi(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("installed")
-    install = "-m pip install --quiet --disable-pip-version-check --no-deps --no-index --no-build-isolation --target"
-    subprocess.run([sys.executable, *install.split(), folder, HERE.parents[4] / "packages/client"], check=True)
-    sys.path.insert(0, str(folder))
-    return importlib.import_module("hypercube.dbapi")
-
-
-@pytest.fixture(scope="module")
 def url(gateway, add_user, dbapi):
     return f"hypercube://:{add_user('tess')}@localhost:{gateway.port}?ca={gateway.folder}/cert.pem"
 
@@ -210,6 +201,9 @@ def test_dbt_builds_and_tests_twice(gateway, add_user, tmp_path):
     token = add_user("dora")
     dora = gateway.connect(token)
     project = shutil.copytree(HERE / "dbt_project", tmp_path / "project")
+
+    (project / "macros").mkdir()
+    shutil.copy(HERE.parents[4] / "packages/dbt/hypercube.sql", project / "macros")
 
     def build(variables):
         remote = {"SPARK_REMOTE": f"sc://localhost:{gateway.port}/;use_ssl=true;token={token}", "DO_NOT_TRACK": "1"}

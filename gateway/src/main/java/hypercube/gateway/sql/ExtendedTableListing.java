@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.analysis.CurrentNamespace$;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedNamespace;
+import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ShowTablesExtended;
 import org.apache.spark.sql.catalyst.util.StringUtils;
@@ -27,6 +29,9 @@ import org.apache.spark.sql.connector.catalog.Identifier;
  * pattern, and the catalog lists only what the caller may read, so an analyst may send it.
  */
 final class ExtendedTableListing {
+    /** SHOW TABLE EXTENDED IN */
+    private static final int WORDS_BEFORE_SCHEMA = 4;
+
     private ExtendedTableListing() {}
 
     /** Empty for any other statement or catalog, and if the schema's name is computed. */
@@ -47,10 +52,25 @@ final class ExtendedTableListing {
                         "",
                         UserRole.ANALYST,
                         List.of(),
-                        call -> list(session, any.namespace(), show.pattern())));
+                        call -> list(session, any.namespace(), asWritten(show, any.namespace()), show.pattern())));
     }
 
-    private static ProcedureResult list(SparkSession session, String[] namespace, String pattern)
+    /** dbt takes a table for missing, and replaces it, unless the answer spells its schema as the question did. */
+    private static String asWritten(ShowTablesExtended show, String[] namespace) {
+        if (show.namespace() instanceof CurrentNamespace$) {
+            return String.join(".", namespace);
+        }
+        String sql = show.origin().sqlText().get();
+        List<? extends Token> words = SqlLexer.of(sql).getAllTokens().stream()
+                .filter(token -> token.getChannel() == Token.DEFAULT_CHANNEL)
+                .toList();
+        int like = words.stream().map(Token::getType).toList().lastIndexOf(SqlBaseLexer.LIKE);
+        return sql.substring(
+                sql.offsetByCodePoints(0, words.get(WORDS_BEFORE_SCHEMA).getStartIndex()),
+                sql.offsetByCodePoints(0, words.get(like - 1).getStopIndex() + 1));
+    }
+
+    private static ProcedureResult list(SparkSession session, String[] namespace, String schema, String pattern)
             throws NoSuchNamespaceException, NoSuchTableException {
         VersionCatalog catalog = VersionCatalog.of(session);
         List<String> names =
@@ -58,7 +78,7 @@ final class ExtendedTableListing {
         List<Row> rows = new ArrayList<>();
         for (String name : asJava(StringUtils.filterPattern(asScala(names).toSeq(), pattern))) {
             String information = informationOn(catalog, Identifier.of(namespace, name));
-            rows.add(RowFactory.create(String.join(".", namespace), name, false, information));
+            rows.add(RowFactory.create(schema, name, false, information));
         }
         for (var view : asJava(session.sessionState().catalog().listLocalTempViews(pattern))) {
             rows.add(RowFactory.create("", view.table(), true, "Table: %s\nType: VIEW\n".formatted(view.table())));

@@ -1,0 +1,51 @@
+{# Keeps dbt-spark from altering values or dropping tables at a hypercube gateway. Copy it into your project's macros/. #}
+
+{# dbt-spark turns ANSI mode off before each statement, by these settings. Every command that builds first lists tables. #}
+{% macro spark__list_relations_without_caching(relation) %}
+  {% do adapter.config.credentials.server_side_parameters.update({'spark.sql.ansi.enabled': 'true'}) %}
+  {{ return(dbt.spark__list_relations_without_caching(relation)) }}
+{% endmacro %}
+
+{# dbt-spark drops an incremental model before a full refresh, but replaces a table in one version. #}
+{% materialization incremental, adapter='spark' %}
+  {% if should_full_refresh() %}
+    {{ return(dbt.materialization_table_spark()) }}
+  {% endif %}
+  {{ return(dbt.materialization_incremental_spark()) }}
+{% endmaterialization %}
+
+{# dbt-spark drops a seed, and inserts each number as a float, a blank as 'None', and text without escapes. #}
+{% macro spark__load_csv_rows(model, agate_table) %}
+  {{ return('') }}
+{% endmacro %}
+
+{% macro spark__reset_csv_table(model, full_refresh, old_relation, agate_table) %}
+  {{ return(create_csv_table(model, agate_table)) }}
+{% endmacro %}
+
+{% macro spark__create_csv_table(model, agate_table) %}
+  {% set types = model['config'].get('column_types', {}) %}
+  {% set sql %}
+    create or replace table {{ this.render() }} as select
+    {% for name in agate_table.column_names -%}
+      cast(col{{ loop.index }} as {{ types.get(name) or adapter.convert_type(agate_table, loop.index0) }})
+        as `{{ name | string | replace('`', '``') }}`{{ ',' if not loop.last }}
+    {% endfor %}
+    from values
+    {% for row in agate_table.rows or [[none] * agate_table.column_names | length] -%}
+      ({% for value in row %}{{ hypercube_text(value) }}{{ ',' if not loop.last }}{% endfor %}){{ ',' if not loop.last }}
+    {% endfor %}
+    {{ 'where false' if not agate_table.rows }}
+  {% endset %}
+  {% do adapter.add_query(sql, abridge_sql_log=True) %}
+  {{ return(sql) }}
+{% endmacro %}
+
+{% macro hypercube_text(value) %}
+  {% if value is none %}
+    {{ return('null') }}
+  {% endif %}
+  {% set is_whole = value is number and value is not boolean and value == value | int %}
+  {% set text = (value | int if is_whole else value) | string %}
+  {{ return("'" ~ text | replace('\\', '\\\\') | replace("'", "\\'") | replace('$', '\\u0024') ~ "'") }}
+{% endmacro %}
