@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,29 @@ class ImportsTest {
 
         assertEquals(List.of(), without(found, listed), "These files import from a package above their own");
         assertEquals(List.of(), without(listed, found), "These lines are no longer needed");
+    }
+
+    /** Spark's comparisons take different computations for one. A class may still give Spark its own canonical form. */
+    @Test
+    void onlyPlanEquivalenceAsksSparkWhetherComputationsAreTheSame() {
+        var callers = Stream.concat(engine().stream(), ours.stream())
+                .filter(type -> !type.getName().startsWith("hypercube.spark.logical.PlanEquivalence"))
+                .flatMap(type -> type.getAccessesFromSelf().stream())
+                .filter(ImportsTest::comparesCanonically)
+                .filter(call -> !call.getOrigin().getName().matches("doCanonicalize|canonicalized.*"))
+                .map(call -> call.getSourceCodeLocation() + " " + call.getName());
+
+        assertEquals(List.of(), callers.sorted().toList(), "Ask PlanEquivalence, or call it on an Attribute");
+    }
+
+    private static boolean comparesCanonically(JavaAccess<?> call) {
+        return call.getTargetOwner()
+                        .getName()
+                        .matches("org\\.apache\\.spark\\..*\\.(ExpressionSet\\$|EquivalentExpressions)")
+                || call.getName()
+                                .matches(
+                                        "semanticEquals|semanticHash|sameResult|sameSemantics|canonicalized|distinctKeys")
+                        && !call.getTargetOwner().getSimpleName().matches("Attribute|AttributeReference");
     }
 
     private static List<JavaClass> engine() {

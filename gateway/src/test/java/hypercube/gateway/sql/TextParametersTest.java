@@ -275,6 +275,14 @@ class TextParametersTest {
     }
 
     @Test
+    void subqueriesThatDifferInTheOrderOfASumAreStoredApart() {
+        session.sql("CREATE TABLE terms AS SELECT 1e17D AS x, 1D AS y, -1e17D AS z");
+        session.sql("CREATE TABLE sums AS SELECT 5D AS a, 5D AS b");
+        session.sql("UPDATE sums SET a = (SELECT sum(x + y + z) FROM terms), b = (SELECT sum(x + z + y) FROM terms)");
+        assertEquals("0.0 1.0", column("SELECT concat_ws(' ', a, b) FROM sums"));
+    }
+
+    @Test
     void subqueriesThatDifferInAWrittenCastAreStoredApart() {
         session.sql("CREATE TABLE framed AS SELECT id FROM t");
         String most = "(SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY id::DECIMAL(9) RANGE"

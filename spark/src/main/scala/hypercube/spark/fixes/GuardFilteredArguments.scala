@@ -3,6 +3,7 @@ package hypercube.spark.fixes
 import hypercube.spark.logical.FlattenedJoins.cannotFail
 import scala.collection.mutable
 
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression.hasSubquery
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, If, Literal}
@@ -23,11 +24,11 @@ private object GuardFilteredArguments extends Rule[LogicalPlan] {
    */
   object BySubqueries extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = inAggregates(plan) { aggregate =>
-      val columns = mutable.LinkedHashMap.empty[Expression, Alias]
+      val columns = mutable.LinkedHashMap.empty[Any, Alias]
       val reading = aggregate.transformExpressionsUp {
         case call @ AggregateExpression(function, _, _, Some(filter), _)
             if hasSubquery(filter) && !function.children.forall(isHarmless) =>
-          val column = columns.getOrElseUpdate(filter.canonicalized, Alias(filter, "is_aggregated")())
+          val column = columns.getOrElseUpdate(PlanEquivalence.key(filter), Alias(filter, "is_aggregated")())
           call.withNewChildren(Seq(function, column.toAttribute))
       }
       if (columns.isEmpty) aggregate

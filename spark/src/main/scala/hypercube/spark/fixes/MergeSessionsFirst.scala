@@ -151,7 +151,7 @@ private object MergeSessionsFirst extends Rule[LogicalPlan] with AliasHelper {
         .find(isComputedFromSpan(_, grouping.rows))
         .foreach(refuse(_, "is computed from a session_window before its rows are grouped"))
       val spans = readBy(grouping)
-      for (span <- spans.headOption if !grouping.keys.exists(_.semanticEquals(span))) {
+      for (span <- spans.headOption if !grouping.keys.exists(span.semanticEquals)) {
         spans.lift(1).foreach(refuse(_, "is a second session_window"))
         grouping.keys
           .find(key => key.references.contains(span) && key.references.size > 1)

@@ -1,5 +1,6 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.expressions.{And, EqualNullSafe, EqualTo, Expression, IsNull, Or}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -27,5 +28,5 @@ private object NullSafeJoinKeys extends Rule[LogicalPlan] {
   }
 
   private def saysBothAreNull(test: Expression, x: Expression, y: Expression): Boolean =
-    test.semanticEquals(And(IsNull(x), IsNull(y)))
+    Seq(And(IsNull(x), IsNull(y)), And(IsNull(y), IsNull(x))).exists(PlanEquivalence.holds(test, _))
 }

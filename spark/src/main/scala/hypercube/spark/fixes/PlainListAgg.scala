@@ -2,6 +2,7 @@ package hypercube.spark.fixes
 
 import scala.collection.mutable.ArrayBuffer
 
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.AnalysisErrorAt
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, ListAgg, TypedImperativeAggregate}
@@ -84,7 +85,7 @@ private[spark] object PlainListAgg {
 
   /** Whether two values are equal just if their keys are. That is not so for the zeros of a double, or for an hour that comes twice. */
   private def spellsItsKey(list: ListAgg): Boolean = (list.child, list.orderExpressions) match {
-    case (Cast(value, StringType, _, _), Seq(key)) if key.child.semanticEquals(value) =>
+    case (Cast(value, StringType, _, _), Seq(key)) if PlanEquivalence.holds(key.child, value) =>
       PartialFunction.cond(value.dataType) {
         case ByteType | ShortType | IntegerType | LongType | BooleanType | DateType | TimestampNTZType |
             _: DecimalType =>

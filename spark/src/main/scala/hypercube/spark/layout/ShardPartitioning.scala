@@ -1,6 +1,6 @@
 package hypercube.spark.layout
 
-import hypercube.spark.logical.{JoinEquality, Materialized, TableKey}
+import hypercube.spark.logical.{JoinEquality, Materialized, PlanEquivalence, TableKey}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.types.{BooleanType, DataType, IntegerType}
@@ -48,7 +48,7 @@ final case class ShardPartitioning(key: Seq[Expression], placement: KeyPlacement
 
   /** Where the parts of the key are among some values, which is the same for rows that are placed alike. */
   def among(values: Seq[Expression]): Option[ShardPartitioning.Places] =
-    Some(key.map(part => values.indexWhere(part.semanticEquals)))
+    Some(key.map(part => values.indexWhere(PlanEquivalence.holds(part, _))))
       .filterNot(_.contains(-1))
       .map(ShardPartitioning.Places(_, placement))
 
@@ -73,14 +73,14 @@ object ShardPartitioning {
   }
 
   private def haveSameWords(one: Expression, other: Expression): Boolean =
-    JoinEquality.narrow(one).semanticEquals(JoinEquality.narrow(other))
+    PlanEquivalence.holds(JoinEquality.narrow(one), JoinEquality.narrow(other))
 
   /**
    * The keys, and the values that pairs of them stand for: Spark joins `a <=> b` by `coalesce(a, default)` and `a IS NULL`.
    * Each value is the same function of the keys on both sides of a join, so partners agree in it.
    */
   private def fixedBy(keys: Seq[Expression]): Seq[Expression] = keys ++ keys.zip(keys.drop(1)).collect {
-    case (Coalesce(Seq(value, _: Literal)), IsNull(same)) if value.semanticEquals(same) => value
+    case (Coalesce(Seq(value, _: Literal)), IsNull(same)) if PlanEquivalence.holds(value, same) => value
     case (value, isNull) if isNull.dataType == BooleanType => If(isNull, Literal(null, value.dataType), value)
   }
 

@@ -68,7 +68,7 @@ private[spark] object ColumnRanges extends PredicateHelper {
     date <- filter.collectFirst { case field: GetDateField => field.child }
     time <- RisingTime.unapply(date)
     test = filter.transformDown {
-      case same if same.semanticEquals(date) => BoundReference(0, DateType, nullable = false)
+      case same if PlanEquivalence.holds(same, date) => BoundReference(0, DateType, nullable = false)
     }
     if test.references.isEmpty && FlattenedJoins.cannotFail(test)
     days <- time.daysIn(known(time.column))

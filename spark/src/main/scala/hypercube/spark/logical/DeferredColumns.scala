@@ -79,7 +79,7 @@ private[spark] object DeferredColumns {
     val parts = mutable.LinkedHashMap.empty[Expression, Alias]
     def overParts(value: Expression): Expression =
       if (value.foldable) value
-      else if (value.isInstanceOf[AggregateExpression] || aggregate.groupingExpressions.exists(value.semanticEquals)) {
+      else if (value.isInstanceOf[AggregateExpression] || PlanEquivalence.isKeyOf(aggregate, value)) {
         parts.getOrElseUpdate(value, Alias(value, "part")()).toAttribute
       } else value.mapChildren(overParts)
     val (early, late) = aggregate.aggregateExpressions.partitionMap {

@@ -55,7 +55,8 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
    */
   def areNeeded(readers: Seq[Reader], filtersEnter: Boolean): Boolean = {
     def enters(filter: Expression) = filtersEnter && mayEnter(filter)
-    def isCommon(filter: Expression) = enters(filter) && readers.forall(_.filters.exists(filter.semanticEquals))
+    def isCommon(filter: Expression) =
+      enters(filter) && readers.forall(_.filters.exists(PlanEquivalence.holds(filter, _)))
     def own(reader: Reader) = reader.filters.filterNot(isCommon)
     def isOnKeys(filter: Expression) = filter.references.subsetOf(keys)
     def picksGroups(reader: Reader) = reader.isSemiJoined || own(reader).exists(isOnKeys)

@@ -21,7 +21,7 @@ final case class ValueBound(low: Expression, high: Expression, factor: Double, o
    * takes the looser of the two limits.
    */
   private[logical] def or(other: ValueBound): Option[ValueBound] = {
-    val (hasSameLow, hasSameHigh) = (low.semanticEquals(other.low), high.semanticEquals(other.high))
+    val (hasSameLow, hasSameHigh) = (PlanEquivalence.holds(low, other.low), PlanEquivalence.holds(high, other.high))
     val mean = (factor + other.factor) / 2
     val spread = Seq(this, other).map(one => ((one.factor - mean).abs + one.slack * one.factor) / mean).max
     Some(ValueBound(low, high, mean, offset.max(other.offset), spread + ValueBound.Rounding))
@@ -35,7 +35,7 @@ final case class ValueBound(low: Expression, high: Expression, factor: Double, o
   private[logical] def orNull(value: Expression): Option[ValueBound] = {
     def isNullWith(side: Expression): Boolean = side match {
       case _: WeightedSum | _: Divisor => side.children.exists(isNullWith)
-      case term => term.semanticEquals(value)
+      case term => PlanEquivalence.holds(term, value)
     }
     def filled(side: Expression, constant: Double) =
       Coalesce(Seq(LinearForm.term(side), LinearForm(Map.empty, constant, 0)).map(WeightedSum.of))

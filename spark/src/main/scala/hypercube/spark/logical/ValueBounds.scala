@@ -15,9 +15,9 @@ private[spark] object ValueBounds extends PredicateHelper {
   /** The bounds between two atoms: those that are stated, and those that follow by chains. */
   def of(conditions: Seq[Expression], atomOf: Attribute => Int): Seq[ValueBound] = {
     val bounds = conditions.flatMap(stated(_, atomOf))
-    val sides = bounds.flatMap(bound => Seq(bound.low, bound.high)).distinctBy(_.canonicalized).toVector
+    val sides = bounds.flatMap(bound => Seq(bound.low, bound.high)).distinctBy(PlanEquivalence.key).toVector
     def measure(side: Expression) =
-      new Measure("", atomOf(side.references.head), sides.indexWhere(_.semanticEquals(side)), false, false)
+      new Measure("", atomOf(side.references.head), sides.indexWhere(PlanEquivalence.holds(_, side)), false, false)
     val numbered = bounds.map(bound => bound.between(measure(bound.low), measure(bound.high)))
     ImpliedBounds
       .closure(numbered.asJava, inner => isCertain(sides(inner.column)))

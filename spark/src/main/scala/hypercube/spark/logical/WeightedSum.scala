@@ -25,7 +25,7 @@ private[spark] final case class WeightedSum(
 
 private[spark] object WeightedSum {
   def of(form: LinearForm): WeightedSum = {
-    val (terms, weights) = form.terms.toSeq.sortBy(_._1.semanticHash()).unzip
+    val (terms, weights) = form.terms.toSeq.sortBy(term => PlanEquivalence.rank(term._1)).unzip
     WeightedSum(terms, weights, form.constant, form.error)
   }
 }

@@ -5,6 +5,7 @@ import hypercube.spark.logical.{
   FlattenedJoins,
   JoinInput,
   Materialized,
+  PlanEquivalence,
   Repeatability,
   RowBound,
   TableSnapshot
@@ -12,7 +13,7 @@ import hypercube.spark.logical.{
 import scala.annotation.tailrec
 
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.expressions.{Equality, Expression, ExpressionSet, PredicateHelper}
+import org.apache.spark.sql.catalyst.expressions.{Equality, Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern
@@ -67,15 +68,17 @@ private[planner] object CheaperInSpark extends PredicateHelper {
     def prunes(key: Expression, other: Expression) = large(inputsOf(key).head) &&
       isPartitioning(key, joins.inputs(inputsOf(key).head)) && !large(inputsOf(other).head) && isSelective(
         joins.inputs(inputsOf(other).head))
-    val variables = merged(keys.map(_.children.map(_.canonicalized).toSet)).map(_.flatMap(inputsOf))
+    val variables = merged(keys.map(_.children.map(value => PlanEquivalence.key(value) -> inputsOf(value)).toSet))
+      .map(_.flatMap(_._2))
     def meetsItself(inputs: Set[Int]) =
       inputs.toSeq.map(at => JoinInput.of(joins.inputs(at)).base).combinations(2).exists { pair =>
-        pair.head.children.isEmpty && !pair.head.isInstanceOf[Materialized] && pair.head.sameResult(pair.last)
+        pair.head.children.isEmpty && !pair.head
+          .isInstanceOf[Materialized] && PlanEquivalence.holds(pair.head, pair.last)
       }
     def keysBetween(at: Int, other: Int) = keys.filter(inputsOf(_) == Set(at, other))
     def isLookup(at: Int) = isGrouped(joins.inputs(at)) && joins.inputs.indices.exists { other =>
-      val compared = ExpressionSet(keysBetween(at, other).flatMap(_.children))
-      joins.inputs(at).distinctKeys.exists(_.subsetOf(compared))
+      val compared = keysBetween(at, other).flatMap(_.children)
+      PlanEquivalence.uniqueKeysAmong(joins.inputs(at), compared).nonEmpty
     }
     def hasShrunk(at: Int) = isGrouped(joins.inputs(at)) ||
       joins.inputs.indices.exists(by => !large(by) && isSelective(joins.inputs(by)) && keysBetween(at, by).nonEmpty)
@@ -94,7 +97,7 @@ private[planner] object CheaperInSpark extends PredicateHelper {
 
   /** Spark copies a test such as `key IN (SELECT ...)` to each table that has the key. */
   private def shareALargeSubquery(inputs: Seq[LogicalPlan]): Boolean = {
-    val lists = inputs.flatMap(_.flatMap(_.subqueries).filterNot(isSmall).map(_.canonicalized).distinct)
+    val lists = inputs.flatMap(_.flatMap(_.subqueries).filterNot(isSmall).map(PlanEquivalence.key).distinct)
     lists.distinct.size < lists.size
   }
 

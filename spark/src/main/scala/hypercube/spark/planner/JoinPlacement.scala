@@ -1,7 +1,7 @@
 package hypercube.spark.planner
 
 import hypercube.spark.layout.reduction.SurvivorScan
-import hypercube.spark.logical.{DeferredColumns, JoinMethod, LaterTest, Repeatability}
+import hypercube.spark.logical.{DeferredColumns, JoinMethod, LaterTest, PlanEquivalence, Repeatability}
 import hypercube.spark.logical.scans.{HopLookups, ImpliedKeys, KeyChoice, OpenBlock, PossibleErrors}
 import hypercube.spark.runtime.{ClusterModel, Magnification}
 import org.apache.spark.sql.catalyst.expressions.{And, AttributeSet, Expression}
@@ -171,7 +171,7 @@ private[planner] final class JoinPlacement(
   private def exchanged(
       block: OpenBlock,
       progress: ProbeOrder.Progress)(rows: Probed, guest: LogicalPlan, step: ProbeOrder.Step): Option[Probed] = {
-    val keys = step.keys.map(_._1.canonicalized)
+    val keys = step.keys.map(key => PlanEquivalence.key(key._1))
     val stays = spread.joinKeys(rows.plan, guest, step.conditions).nonEmpty || rows.movedBy.contains(keys)
     val isSpread = !step.multiplies || stays || spread.joinKeys(guest, rows.plan, step.conditions).nonEmpty
     // Nobody has counted the partners of a host whose guests are all small enough to copy.
@@ -248,7 +248,7 @@ private[planner] object JoinPlacement {
   private val MostRowsBesideHeavyKeys = 50000000L
 
   /** @param movedBy the keys by which the host's rows have been sent, if they have */
-  private final case class Probed(plan: LogicalPlan, movedBy: Option[Seq[Expression]]) {
+  private final case class Probed(plan: LogicalPlan, movedBy: Option[Seq[Any]]) {
     def joined(guest: LogicalPlan, step: ProbeOrder.Step, method: JoinMethod): Probed =
       copy(plan = method.applyTo(
         Join(plan, guest, Inner, (step.conditions ++ step.waiting.map(LaterTest)).reduceOption(And), JoinHint.NONE)))

@@ -34,7 +34,7 @@ private[spark] object NarrowByVersions extends Rule[LogicalPlan] {
       table: DataSourceV2Relation,
       origin: Attribute): Seq[Expression] = test match {
     case BinaryComparison(tested, version: Literal)
-        if tested.semanticEquals(origin) && (test.isInstanceOf[GreaterThan] || test.isInstanceOf[LessThanOrEqual]) =>
+        if origin.semanticEquals(tested) && (test.isInstanceOf[GreaterThan] || test.isInstanceOf[LessThanOrEqual]) =>
       val newer = RowOrigins.extremes(table, GreaterThan(origin, version))
       val older = RowOrigins.extremes(table, LessThanOrEqual(origin, version))
       // A range says nothing of NULLs, so only the columns that must have a value serve.

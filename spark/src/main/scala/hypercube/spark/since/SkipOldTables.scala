@@ -24,7 +24,7 @@ private[spark] object SkipOldTables extends Rule[LogicalPlan] {
 
   private def decide(filter: Filter, table: DataSourceV2Relation, origin: Attribute): Filter = {
     def allAreOld(column: Expression, version: Long) =
-      column.semanticEquals(origin) && RowOrigins.newestIn(table).exists(_ <= version)
+      origin.semanticEquals(column) && RowOrigins.newestIn(table).exists(_ <= version)
     filter.transformExpressions {
       case GreaterThan(column, Literal(version: Long, _)) if allAreOld(column, version) => Literal.FalseLiteral
       case LessThanOrEqual(column, Literal(version: Long, _)) if allAreOld(column, version) => Literal.TrueLiteral

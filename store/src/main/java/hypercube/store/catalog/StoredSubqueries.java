@@ -1,7 +1,7 @@
 package hypercube.store.catalog;
 
-import hypercube.spark.fixes.ImplicitCast;
 import hypercube.spark.logical.Materialized;
+import hypercube.spark.logical.PlanEquivalence;
 import hypercube.spark.logical.SharedSubplan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
@@ -44,21 +43,8 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     /** These choose only among texts that a collation makes equal. */
     private static final List<Class<?>> KEEP_ONE_SPELLING = List.of(Distinct.class, Intersect.class, Except.class);
 
-    /** A written cast may round where an implicit one may not, but Spark's canonical form is the same for both. */
-    private record Meaning(LogicalPlan canonical, List<Boolean> areCastsImplicit) {
-        static Meaning of(LogicalPlan plan) {
-            return new Meaning(
-                    plan.canonicalized(),
-                    stepsOf(plan).stream()
-                            .flatMap(step -> CorrelatedChoices.partsOf(step.expressions()))
-                            .filter(Cast.class::isInstance)
-                            .map(cast -> ImplicitCast.unapply((Cast) cast).isDefined())
-                            .toList());
-        }
-    }
-
     private final List<LogicalPlan> subqueries;
-    private final Map<Meaning, SharedSubplan> stored = new HashMap<>();
+    private final Map<Object, SharedSubplan> stored = new HashMap<>();
 
     private StoredSubqueries(LogicalPlan statement) {
         this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
@@ -86,7 +72,7 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
         SharedSubplan stage = stored.computeIfAbsent(
-                Meaning.of(plan), first -> new SharedSubplan(SparkSession.active(), plan, Option.empty()));
+                PlanEquivalence.key(plan), first -> new SharedSubplan(SparkSession.active(), plan, Option.empty()));
         return StandIn.of(plan, new Materialized(stage.plan().output(), stage).newInstance());
     }
 

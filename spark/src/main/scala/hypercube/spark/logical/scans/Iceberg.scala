@@ -46,7 +46,7 @@ private final case class Iceberg(
   }
 
   private def ordinalIn(scan: NumberedScan, value: Expression): Option[Int] =
-    scan.output.find(value.semanticEquals).flatMap(scan.table.ordinalOf)
+    scan.output.find(_.semanticEquals(value)).flatMap(scan.table.ordinalOf)
 }
 
 /**

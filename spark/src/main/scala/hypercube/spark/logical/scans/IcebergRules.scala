@@ -1,6 +1,7 @@
 package hypercube.spark.logical.scans
 
 import hypercube.spark.logical.FlattenedJoins.{conjuncts, isPlain, substitute}
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, Min, Sum}
 import org.apache.spark.sql.catalyst.plans._
@@ -61,7 +62,7 @@ private object IcebergRules {
         isWithinAPartition(child, substitute(value, definedBy(columns)), keys.map(substitute(_, definedBy(columns))))
       case window: Window =>
         window.windowExpressions.exists(_.toAttribute.semanticEquals(value)) &&
-        window.partitionSpec.forall(key => key.isInstanceOf[Attribute] && keys.exists(key.semanticEquals))
+        window.partitionSpec.forall(key => key.isInstanceOf[Attribute] && keys.exists(PlanEquivalence.holds(key, _)))
       case _ => false
     }
     floored(aggregate.aggregateExpressions, floors).collect {
@@ -78,7 +79,7 @@ private object IcebergRules {
   private def countsTuples(plan: LogicalPlan, weight: Expression): Boolean = (plan, weight) match {
     case (_, If(_, count, Literal(0L, _))) => countsTuples(plan, count)
     case (_: Project | _: Filter, _) => countsTuples(plan.children.head, weight)
-    case (block: OpenBlock, _) => block.cube.totals.isDefined && weight.semanticEquals(block.output.last)
+    case (block: OpenBlock, _) => block.cube.totals.isDefined && PlanEquivalence.holds(weight, block.output.last)
     case _ => false
   }
 

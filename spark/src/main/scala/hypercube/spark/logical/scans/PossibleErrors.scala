@@ -13,6 +13,7 @@ import hypercube.spark.logical.{
   Materialized,
   MultiJoin,
   OptimizerBarrier,
+  PlanEquivalence,
   ReadersGuards,
   SharedSubplan,
   TableSnapshot
@@ -136,7 +137,7 @@ object PossibleErrors {
   private def isNeverZero(value: Expression): Boolean = PartialFunction.cond(value) {
     case Cast(number, to, _, _) if Cast.canUpCast(number.dataType, to) || to == DoubleType => isNeverZero(number)
     case If(EqualTo(tested, zero: Literal), Literal(null, _), number) =>
-      number.dataType.isInstanceOf[NumericType] && tested.semanticEquals(number) && zero == Literal.default(
+      number.dataType.isInstanceOf[NumericType] && PlanEquivalence.holds(tested, number) && zero == Literal.default(
         zero.dataType)
   }
 

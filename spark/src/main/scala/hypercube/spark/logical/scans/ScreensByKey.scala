@@ -1,6 +1,6 @@
 package hypercube.spark.logical.scans
 
-import hypercube.spark.logical.{FlattenedJoins, ReadersGuards, Repeatability, TableSnapshot}
+import hypercube.spark.logical.{FlattenedJoins, PlanEquivalence, ReadersGuards, Repeatability, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.Literal.{FalseLiteral, TrueLiteral}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
@@ -27,7 +27,7 @@ private object ScreensByKey extends PredicateHelper {
       val keys = new ImpliedKeys(left.output, right.output).in(paired).map(_.filter(ImpliedKeys.joinsSides)).distinct
       Option.when(keys.nonEmpty && keys.size <= MostReadings && keys.forall(_.nonEmpty)) {
         val keyed =
-          keys.map(key => right -> (key.map(EqualTo.tupled) ++ paired).distinctBy(_.canonicalized).reduce(And))
+          keys.map(key => right -> (key.map(EqualTo.tupled) ++ paired).distinctBy(PlanEquivalence.key).reduce(And))
         screened(join, keyed ++ Option.when(ofBoth.size < alternatives.size)(summary(right, ofLeft, ofRight)))
       }
     case _ => None

@@ -1,7 +1,7 @@
 package hypercube.spark.logical.scans
 
 import hypercube.spark.logical.FlattenedJoins.{conjuncts, defined, isPlain, substitute}
-import hypercube.spark.logical.{JoinEquality, Materialized, OptimizerBarrier, TableKey, TableSnapshot}
+import hypercube.spark.logical.{JoinEquality, Materialized, OptimizerBarrier, PlanEquivalence, TableKey, TableSnapshot}
 import hypercube.spark.runtime.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -46,7 +46,7 @@ object TableProbe {
       Ends(keys.map(traced), periods.map { case (first, last, isStrict) => (traced(first), traced(last), isStrict) })
     }
 
-    def fixes(column: Expression): Boolean = keys.exists(key => column.semanticEquals(uncast(key)))
+    def fixes(column: Expression): Boolean = keys.exists(key => PlanEquivalence.holds(column, uncast(key)))
   }
 
   private def endsIn(conditions: Seq[Expression], isFixed: Expression => Boolean): Ends = {
@@ -59,7 +59,7 @@ object TableProbe {
     }
     val periods = for {
       (first, value, _) <- ordered if isFixed(value) && WordTypes.areExact(value.dataType)
-      (same, last, isStrict) <- ordered if same.semanticEquals(value)
+      (same, last, isStrict) <- ordered if PlanEquivalence.holds(same, value)
     } yield (first, last, isStrict)
     Ends(equal.collect { case (key, value) if isFixed(value) => key }, periods)
   }
@@ -72,7 +72,7 @@ object TableProbe {
 
   private def keepsOneRow(condition: Expression, window: Window): Boolean = window.windowExpressions.exists {
     case number @ Alias(WindowExpression(_: RowNumber, _), _) =>
-      conjuncts(condition).exists(_.semanticEquals(EqualTo(number.toAttribute, Literal(1))))
+      conjuncts(condition).exists(PlanEquivalence.holds(_, EqualTo(number.toAttribute, Literal(1))))
     case _ => false
   }
 
@@ -100,7 +100,7 @@ object TableProbe {
     case scan: ScanOfTable =>
       def ordinalOf(end: Expression): Option[Int] = end match {
         case Coalesce(column +: _) => ordinalOf(column)
-        case _ => scan.output.find(end.semanticEquals).flatMap(scan.table.ordinalOf)
+        case _ => scan.output.find(_.semanticEquals(end)).flatMap(scan.table.ordinalOf)
       }
       val key = TableKey(scan.output.filter(ends.fixes).map(own => (scan.table.ordinalOf(own).get, own.dataType)))
       val periods = ends.periods.flatMap { case (first, last, isStrict) =>

@@ -4,7 +4,7 @@ import scala.collection.mutable
 
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.logical.FlattenedJoins.conjuncts
-import hypercube.spark.logical.{OptimizerBarrier, SharedSubplan, TableRead}
+import hypercube.spark.logical.{OptimizerBarrier, PlanEquivalence, SharedSubplan, TableRead}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.expressions.IsNotNull
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -78,9 +78,9 @@ object WantedGroups {
 
   /** Without a filter or a short list to start from, the witnesses' semi-joins cost more than all the groups do. */
   private def hasSelectiveWitness(graph: ScanGraph): Boolean = {
-    def filtersOf(read: TableRead): Set[AnyRef] =
-      read.ranges.filterNot(range => range == RangeFilter.notNull(range.column)).toSet[AnyRef] ++
-        read.predicates.filterNot(_.isInstanceOf[IsNotNull]).map(_.canonicalized)
+    def filtersOf(read: TableRead): Set[Any] =
+      read.ranges.filterNot(range => range == RangeFilter.notNull(range.column)).toSet[Any] ++
+        read.predicates.filterNot(_.isInstanceOf[IsNotNull]).map(PlanEquivalence.key)
     val (inputs, witnesses) = graph.atoms.partitionMap(atom => Either.cond(!atom.isRead, atom.read, atom.read))
     witnesses.exists { witness =>
       val same = inputs.filter(_.table == witness.table)

@@ -1,7 +1,7 @@
 package hypercube.spark.planner.bounds
 
 import hypercube.spark.limits.{BoundedValue, ValueSizes}
-import hypercube.spark.logical.{CountedScan, Repeatability, TableSnapshot}
+import hypercube.spark.logical.{CountedScan, PlanEquivalence, Repeatability, TableSnapshot}
 import hypercube.spark.runtime.codegen.InputEvaluationException
 import scala.collection.mutable
 import scala.util.Try
@@ -19,7 +19,7 @@ import org.apache.spark.sql.types.IntegerType
 private[bounds] final class InputCounts(session: SparkSession) {
   import InputCounts._
 
-  private val counted = mutable.Map.empty[LogicalPlan, Option[Long]]
+  private val counted = mutable.Map.empty[Any, Option[Long]]
 
   /** None if the plan is not of that kind, or raises an error, which the query itself may never meet. */
   def rows(plan: LogicalPlan): Option[Long] = plan match {
@@ -71,7 +71,7 @@ private[bounds] final class InputCounts(session: SparkSession) {
 
   private def fullestBucket(plan: LogicalPlan, hash: Expression, buckets: Int): Option[Long] =
     Option.when(isCountable(plan))(Project(Seq(Alias(hash, "hash")()), plan)).flatMap { hashes =>
-      counted.getOrElseUpdate(hashes.canonicalized, scan(hashes).flatMap(fullest(_, buckets)))
+      counted.getOrElseUpdate(PlanEquivalence.key(hashes), scan(hashes).flatMap(fullest(_, buckets)))
     }
 
   private def scan(plan: LogicalPlan): Option[RDD[InternalRow]] =

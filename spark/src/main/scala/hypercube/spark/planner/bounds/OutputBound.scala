@@ -19,6 +19,7 @@ import hypercube.spark.logical.{
   GraphRounds,
   Materialized,
   OptimizerBarrier,
+  PlanEquivalence,
   SubplanCopy
 }
 import hypercube.spark.logical.scans.TableProbe
@@ -51,7 +52,7 @@ private[bounds] final class OutputBound(
 
   private val scans = new ScanDegrees(session, counts)
   private val distinct = new DistinctValues(scans.laidOut, countsStrings)
-  private val known = new IdentityHashMap[LogicalPlan, mutable.Map[Seq[Expression], KeyDegrees]]().asScala
+  private val known = new IdentityHashMap[LogicalPlan, mutable.Map[Seq[Any], KeyDegrees]]().asScala
   private val knownGroups = new IdentityHashMap[LogicalPlan, mutable.Map[AttributeSet, Double]]().asScala
   private val joins = new IdentityHashMap[LogicalPlan, JoinBound]().asScala
   private val definitions = mutable.Map.empty[Long, LogicalPlan]
@@ -94,8 +95,8 @@ private[bounds] final class OutputBound(
   private def degrees(plan: LogicalPlan, wanted: Seq[Expression]): KeyDegrees = {
     val key = wanted.filter(part => reads(part, plan) && FlattenedJoins.isPlain(part) && isBinaryStable(part.dataType))
     val own = known.getOrElseUpdate(plan, mutable.Map.empty)
-    val found = own.getOrElse(key.map(_.canonicalized), counted(plan, key).getOrElse(derived(plan, key)))
-    own(key.map(_.canonicalized)) = found
+    val found = own.getOrElse(key.map(PlanEquivalence.key), counted(plan, key).getOrElse(derived(plan, key)))
+    own(key.map(PlanEquivalence.key)) = found
     if (key.size == wanted.size) found else found.withoutBuckets
   }
 
@@ -123,13 +124,13 @@ private[bounds] final class OutputBound(
       case Aggregate(grouping, columns, child, _) =>
         val parts = key.map(inlined(_, columns))
         val below = parts.filterNot(_.exists(_.isInstanceOf[AggregateExpression]))
-        val unfixed = grouping.filterNot(group => below.exists(group.semanticEquals))
+        val unfixed = grouping.filterNot(group => below.exists(PlanEquivalence.holds(group, _)))
         lazy val ofInput = degrees(child, below)
         val own = KeyDegrees.atMost(groups(child, grouping), groups(child, unfixed))
         if (below.isEmpty || own.largest <= 1) own
         else own.and(if (below.size == parts.size) ofInput else ofInput.withoutBuckets)
       case TopOfEachPartition(most, partition, child) =>
-        val unfixed = partition.filterNot(part => key.exists(part.semanticEquals))
+        val unfixed = partition.filterNot(part => key.exists(PlanEquivalence.holds(part, _)))
         val own = KeyDegrees.atMost(most * groups(child, partition), most * groups(child, unfixed))
         if (own.largest <= 1) own else own.and(ofChild)
       case GlobalLimit(IntegerLiteral(limit), _) => all(limit)

@@ -1,6 +1,6 @@
 package hypercube.spark.planner.rules
 
-import hypercube.spark.logical.{FlattenedJoins, GroupedOutput, TableKey, TableSnapshot}
+import hypercube.spark.logical.{FlattenedJoins, GroupedOutput, PlanEquivalence, TableKey, TableSnapshot}
 import hypercube.spark.runtime.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -110,7 +110,7 @@ private final class EagerCount(givesGroups: FlattenedJoins => Boolean) {
   /** Whether the input is equated with only one other, and that reads the same table. A row may then have many partners. */
   private def endsAChain(input: LogicalPlan, joins: FlattenedJoins): Boolean = {
     def tablesOf(plan: LogicalPlan) =
-      plan.collectLeaves().map(leaf => TableSnapshot.of(leaf).getOrElse[Any](leaf.canonicalized)).toSet
+      plan.collectLeaves().map(leaf => TableSnapshot.of(leaf).getOrElse[Any](PlanEquivalence.key(leaf))).toSet
     val equated = AttributeSet(joins.conditions.collect {
       case equal @ Equality(_, _) if equal.references.exists(input.outputSet.contains) => equal
     })

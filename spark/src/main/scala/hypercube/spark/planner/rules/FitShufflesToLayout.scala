@@ -1,6 +1,6 @@
 package hypercube.spark.planner.rules
 
-import hypercube.spark.logical.CountedScan
+import hypercube.spark.logical.{CountedScan, PlanEquivalence}
 import hypercube.spark.logical.scans.OpenedPlan
 import scala.util.Try
 
@@ -67,7 +67,7 @@ private[spark] final class FitShufflesToLayout(shards: () => Option[Int]) extend
           ShuffleExchangeExec] && (count == conf.numShufflePartitions || count == partitions) =>
       val fitted = HashPartitioning(keys, partitions)
       val isThere = PartialFunction.cond(rows.outputPartitioning) { case own: HashPartitioning =>
-        own.semanticEquals(fitted)
+        PlanEquivalence.holds(own, fitted)
       }
       if (isThere && exchange.shuffleOrigin == ENSURE_REQUIREMENTS) rows else exchange.copy(outputPartitioning = fitted)
   }

@@ -1,7 +1,7 @@
 package hypercube.spark.planner.rules
 
-import hypercube.spark.logical.{CubeJoin, Materialized}
-import org.apache.spark.sql.catalyst.expressions.{Ascending, Expression, ExpressionSet, Literal, SortOrder}
+import hypercube.spark.logical.{CubeJoin, Materialized, PlanEquivalence}
+import org.apache.spark.sql.catalyst.expressions.{Ascending, Expression, Literal, SortOrder}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, RepartitionByExpression, Sample, Sort}
 import org.apache.spark.sql.catalyst.rules.Rule
 
@@ -33,8 +33,8 @@ private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
 
   /** A group's keys suffice. Without any column to go by, only one partition is sure to hold the same rows. */
   private[rules] def hashed(rows: LogicalPlan, columns: Seq[Expression]): LogicalPlan = {
-    val unique = rows.distinctKeys.filter(keys => keys.nonEmpty && keys.subsetOf(ExpressionSet(columns)))
-    val keys = if (unique.isEmpty) columns else columns.filter(column => unique.exists(_.contains(column)))
+    val unique = PlanEquivalence.uniqueKeysAmong(rows, columns).flatten
+    val keys = if (unique.isEmpty) columns else columns.filter(unique.contains)
     if (keys.isEmpty) RepartitionByExpression(Seq(Literal(0)), rows, Some(1))
     else RepartitionByExpression(keys, rows, Some(conf.numShufflePartitions))
   }

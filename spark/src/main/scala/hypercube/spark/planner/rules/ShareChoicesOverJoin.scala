@@ -203,9 +203,9 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
    */
   private def withNewColumnsForRollups(step: LogicalPlan): LogicalPlan = step.transformUpWithNewOutput {
     case rollup: Expand =>
-      val byValues = mutable.Map.empty[Seq[Expression], Attribute]
+      val byValues = mutable.Map.empty[Seq[Any], Attribute]
       val columns = rollup.output.lazyZip(rollup.projections.transpose).map { (column, values) =>
-        byValues.getOrElseUpdate(values.map(_.canonicalized), column.newInstance())
+        byValues.getOrElseUpdate(values.map(PlanEquivalence.key), column.newInstance())
       }
       rollup.copy(output = columns) -> rollup.output.zip(columns)
   }

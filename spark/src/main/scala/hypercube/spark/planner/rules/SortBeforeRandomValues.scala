@@ -1,7 +1,7 @@
 package hypercube.spark.planner.rules
 
 import hypercube.spark.exec.PhysicalPlans
-import hypercube.spark.logical.Repeatability
+import hypercube.spark.logical.{PlanEquivalence, Repeatability}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.Sort
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -64,7 +64,9 @@ private object SortBeforeRandomValues {
   def withoutTies(order: Seq[SortOrder], columns: Seq[Attribute]): Seq[SortOrder] = {
     val ambiguous = columns.filterNot(column => tiesOnlyWithItself(column.dataType))
     val keys = RowsOfRandomSplit.comparable(columns) ++ Option.when(ambiguous.nonEmpty)(RowBytes(ambiguous))
-    order ++ keys.filterNot(key => order.exists(_.child.semanticEquals(key))).map(SortOrder(_, Ascending))
+    order ++ keys
+      .filterNot(key => order.exists(own => PlanEquivalence.holds(own.child, key)))
+      .map(SortOrder(_, Ascending))
   }
 
   /** Maps have no order, 0.0 ties with -0.0, and under a collation 'a' may tie with 'A'. */

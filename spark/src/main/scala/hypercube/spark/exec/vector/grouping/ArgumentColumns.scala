@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.vector.sort.SortKey
 import hypercube.core.vector.ValueKind
+import hypercube.spark.logical.PlanEquivalence
 import hypercube.spark.runtime.columnar.ValueKinds
 import org.apache.spark.sql.catalyst.expressions._
 
@@ -19,7 +20,7 @@ private final class ArgumentColumns(input: Seq[Attribute], leading: Seq[Expressi
   def numberOf(value: Expression): Int = value match {
     case alias: Alias => numberOf(alias.child)
     case _ =>
-      val known = columns.indexWhere(_.semanticEquals(value))
+      val known = columns.indexWhere(PlanEquivalence.holds(_, value))
       if (known >= 0) known else (columns += value).size - 1
   }
 

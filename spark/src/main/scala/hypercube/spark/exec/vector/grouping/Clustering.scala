@@ -1,5 +1,6 @@
 package hypercube.spark.exec.vector.grouping
 
+import hypercube.spark.logical.PlanEquivalence
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression}
 import org.apache.spark.sql.execution.SparkPlan
 
@@ -15,7 +16,8 @@ trait Clustering {
   /** Values that these keys decide, and that the plan's rows are known to be clustered by. */
   private[grouping] final def among(keys: Seq[Expression], plan: SparkPlan): Seq[Expression] = {
     val values = keys.map(_.transformUp { case Alias(value, _) => value })
-    val sortedBy = plan.outputOrdering.map(key => values.find(value => key.children.exists(value.semanticEquals)))
+    val sortedBy =
+      plan.outputOrdering.map(key => values.find(value => key.children.exists(PlanEquivalence.holds(value, _))))
     val known = of(plan).filter(_.flatMap(_.references).forall(column => values.exists(column.semanticEquals)))
     (sortedBy.takeWhile(_.isDefined).flatten +: known).maxBy(_.size)
   }

@@ -4,7 +4,16 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.vector.VectorExpression
 import hypercube.core.vector.join.{BandBound, BandSide}
-import hypercube.spark.logical.{Divisor, FlattenedJoins, LaterTest, LinearTerm, ValueBound, ValueBounds, WeightedSum}
+import hypercube.spark.logical.{
+  Divisor,
+  FlattenedJoins,
+  LaterTest,
+  LinearTerm,
+  PlanEquivalence,
+  ValueBound,
+  ValueBounds,
+  WeightedSum
+}
 import hypercube.spark.runtime.codegen.WordTypes
 import hypercube.spark.runtime.columnar.ValueKinds
 import org.apache.spark.sql.catalyst.expressions._
@@ -62,7 +71,7 @@ private final class ImpliedBand(condition: Option[Expression], probe: Seq[Attrib
   }
 
   private def openEnded(end: Expression, inequality: Expression): Option[Bound] =
-    boundOf(inequality).filter(_.value.semanticEquals(end)).map(_.copy(nullPasses = true))
+    boundOf(inequality).filter(bound => PlanEquivalence.holds(bound.value, end)).map(_.copy(nullPasses = true))
 
   private def between(low: Expression, high: Expression, isStrict: Boolean): Option[Bound] =
     Seq(Bound(high, low, isLower = true, isStrict), Bound(low, high, isLower = false, isStrict))

@@ -38,7 +38,7 @@ private final class SpareSlidingWindows(appliesTo: SparkPlan => Boolean) {
   private def isOnlyCounted(set: Attribute, steps: Seq[SparkPlan]): Boolean = {
     def needsTheSet(value: Expression): Boolean = value match {
       case Size(_: Attribute, _) => false
-      case _ => value.semanticEquals(set) || value.children.exists(needsTheSet)
+      case _ => set.semanticEquals(value) || value.children.exists(needsTheSet)
     }
     !steps.head.outputSet.contains(set) && !steps.exists {
       case ProjectExec(columns, _) => columns.filterNot(_.isInstanceOf[Attribute]).exists(needsTheSet)
