@@ -12,4 +12,4 @@ Pasting the parameter would have mended only sweeps, and refusing would have cos
 
 **Test.** `SparkFixesTest`, for `LATERAL`, a scalar subquery and `EXISTS`, and `SweepTest`.
 
-**Cost.** Each side of such a join is read twice, and no filter above it reaches the scans. Without that barrier, `WHERE a.id IS NULL` emptied the first branch, and Spark then failed with "Unable to rewrite domain join".
+**Cost.** Each side of such a join is read twice. At first a barrier also kept filters from it, since `WHERE a.id IS NULL` emptied the first branch and Spark then failed. That has [its own fix](correlated-union-loses-first-branch.md) now.

@@ -16,5 +16,4 @@ Looking for the same mistake, we found that a correlated subquery is computed on
 
 **Cost.** A filter on a collated key, or on any other key of the same grouping, is applied after the grouping.
 
-**Seen and left.** Equal outer values still share one result where they are zeros inside an array or struct, or keys of the `GROUP BY` whose SELECT list has the EXISTS or IN.
-Spark takes the literals `-0.0D` and `0D` for equal, so `if(c, -0.0D, 0D)` is always the first. The two values are equal in SQL.
+**Seen and left.** A subquery over the keys of a `GROUP BY`, and a choice between the two zeros, were [fixed later](grouped-key-shares-subquery.md).

@@ -313,6 +313,7 @@ SELECT count(*) FROM range(1, 4) t, LATERAL (SELECT a.id FROM range(2) a FULL JO
 
 Spark gives 1. The answer is 11. It gives each side of the join a copy of the outer row, and then wants both to equal that row, which a side that is all NULL does not.
 **`SplitCorrelatedFullJoin`** makes such a join a left join and the right side's unmatched rows.
+**`WriteOutCorrelatedOperands`** keeps the rows of any outer join whose condition has [a BETWEEN or a `nullif` over the outer row](correlated-between-loses-rows.md).
 
 ## Valid queries on which Spark fails
 

@@ -139,6 +139,11 @@ public record CodedFailure(ErrorCode code, String message) {
                     ErrorCode.BAD_SQL,
                     firstLine(cause) + " In a recursive WITH, cast the step to the type of the first part.");
         }
+        if (isFailedDecorrelation(cause)) {
+            return found(
+                    ErrorCode.BAD_SQL,
+                    "A correlated subquery cannot be turned into a join. Write it as a join, or as one subquery for each branch of its union.");
+        }
         if (cause instanceof SparkThrowable spark && isDataError(spark)) {
             return found(ErrorCode.BAD_SQL, gist(cause.getMessage()));
         }
@@ -158,6 +163,13 @@ public record CodedFailure(ErrorCode code, String message) {
 
     private static String parameter(Throwable ofSpark, String name) {
         return ((SparkThrowable) ofSpark).getMessageParameters().getOrDefault(name, "");
+    }
+
+    /** Spark's analyser accepts a few subqueries on which its rewriting then fails, in several ways that have no condition. */
+    private static boolean isFailedDecorrelation(Throwable failure) {
+        return !(failure instanceof VirtualMachineError)
+                && Stream.of(failure.getStackTrace())
+                        .anyMatch(frame -> frame.getClassName().endsWith(".DecorrelateInnerQuery$"));
     }
 
     /** Spark's refusal of managed memory is of a subclass. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A condition that tells equal keys apart takes no rows out of their group. */
 @Tag("slow")
@@ -80,9 +81,25 @@ class EqualKeysTest {
             10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p.zero)))) FROM (SELECT struct(zero) AS p FROM t)
             10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[0])))) FROM (SELECT array(float(zero)) AS p FROM t)
             10;  SELECT sum((SELECT count(*) FROM range(9) r WHERE r.id < length(string(p[1])))) FROM (SELECT map(1, zero) AS p FROM t)
+            1;   SELECT count_if(e) FROM (SELECT id, EXISTS (SELECT count(*) FROM range(100) r WHERE r.id < ascii(holder) HAVING count(*) > 70) AS e FROM t GROUP BY id, holder)
+            2;   SELECT count_if(e) FROM (SELECT count(*), 65 IN (SELECT count(*) FROM range(100) r WHERE r.id < ascii(holder)) AS e FROM t GROUP BY id + 1, holder)
+            2;   SELECT count_if(65 IN (SELECT count(*) FROM range(100) r WHERE r.id < ascii(holder))) FROM t GROUP BY holder
             """)
     void aSubqueryReadsTheSpellingOfItsOwnRow(String row, String query) {
         assertEverywhere(row, query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if(id = 0, -0.0D, 0D)",
+                "if(id > 0, 0D, -(0D))",
+                "CASE WHEN id = 1 THEN 0F WHEN id = 0 THEN -0.0F ELSE 0F END",
+                "if(id = 0, id * -0.0D, id * 0D)",
+                "if(id = 0, array(-0.0D), array(0D))[0]"
+            })
+    void aChoiceBetweenTheZerosIsMade(String choice) {
+        assertEverywhere("1", "SELECT count_if(string(%s) = '-0.0') FROM t".formatted(choice));
     }
 
     private static void assertEverywhere(String row, String query) {

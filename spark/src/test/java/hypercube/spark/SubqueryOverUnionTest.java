@@ -25,6 +25,21 @@ class SubqueryOverUnionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT id FROM accounts a WHERE EXISTS (%s)",
+                "SELECT id, (SELECT count(*) FROM (%s) z) FROM accounts a",
+                "SELECT id, amount FROM accounts a, LATERAL (%s) z"
+            })
+    void aFilterMayEmptyTheFirstBranchOfACorrelatedUnion(String query) throws SQLException {
+        SmallPayments.assertAgreesWithDuckDb(query.formatted("""
+                SELECT amount FROM (
+                  SELECT 'out' AS kind, amount FROM transfers WHERE src = a.id
+                  UNION ALL SELECT 'in', amount FROM transfers WHERE dst = a.id) moves
+                WHERE kind = 'in'"""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT src, count(n) FROM (%s UNION ALL %1$s) GROUP BY src HAVING count(n) > 1",
                 "WITH p AS (%s) SELECT src FROM (SELECT * FROM p UNION ALL SELECT * FROM p) GROUP BY src HAVING count(n) > 1",
                 "SELECT u.n, x.id FROM (%s UNION ALL %1$s) u JOIN transfers x ON x.dst = u.src WHERE u.src > 1",

@@ -28,7 +28,11 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
               .exists(spelling(_).nonEmpty) =>
           ()
       }.nonEmpty
-      (if (readsSuchMap) withLookUpsOutside(plan) else plan).transformUpWithSubqueries {
+      val grouped = plan.transformUpWithSubqueries {
+        case groups: Aggregate if groups.resolved && keysInSubqueries(groups).exists(spelling(_).nonEmpty) =>
+          AfterGrouping.split(groups)
+      }
+      (if (readsSuchMap) withLookUpsOutside(grouped) else grouped).transformUpWithSubqueries {
         case node @ (_: Filter | _: Project | _: Aggregate | _: Join | _: LateralJoin) if node.resolved =>
           val spellings = AttributeMap(outerColumns(node).flatMap(column => spelling(column).map(column -> _)))
           if (spellings.isEmpty) node else readingSpellings(node, spellings)
@@ -43,13 +47,12 @@ private object KeepOuterSpellingsApart extends Rule[LogicalPlan] {
 
   private def outerColumns(node: LogicalPlan): Seq[Attribute] = {
     val subqueries = node.expressions.flatMap(_.collect { case subquery: SubqueryExpression => subquery })
-    // An EXISTS or an IN may read a key after the rows are grouped, when their spellings are gone.
-    val keys = node match {
-      case aggregate: Aggregate if !subqueries.forall(_.isInstanceOf[ScalarSubquery]) => aggregate.groupingExpressions
-      case _ => Nil
-    }
-    (AttributeSet(subqueries.flatMap(_.getOuterAttrs)).intersect(node.inputSet) -- AttributeSet(keys)).toSeq
+    AttributeSet(subqueries.flatMap(_.getOuterAttrs)).intersect(node.inputSet).toSeq
   }
+
+  /** A subquery that reads a key after the rows are grouped must be given the spelling that its group has kept. */
+  private def keysInSubqueries(groups: Aggregate): Seq[Attribute] =
+    AfterGrouping.partsOf(groups).collect { case subquery: SubqueryExpression => subquery.references }.flatten
 
   private def readingSpellings(node: LogicalPlan, spellings: AttributeMap[Alias]): LogicalPlan = {
     val changed = node

@@ -1,8 +1,7 @@
 package hypercube.spark.fixes
 
-import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, InSubquery}
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.expressions.InSubquery
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.IN_SUBQUERY
 
@@ -16,17 +15,7 @@ private object LiftInAboveAggregate extends Rule[LogicalPlan] {
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.transformUpWithPruning(_.containsPattern(IN_SUBQUERY)) {
-        case total @ Aggregate(Seq(), columns, _, _) if columns.exists(hasInOutsideCalls) =>
-          val calls = columns.flatMap(_.collect { case call: AggregateExpression => call }).distinct
-          val results = calls.map(Alias(_, "aggregate")())
-          Project(columns, total.copy(aggregateExpressions = results)).transformExpressions {
-            case call: AggregateExpression => results(calls.indexOf(call)).toAttribute
-          }
+        case total @ Aggregate(Seq(), _, _, _) if AfterGrouping.partsOf(total).exists(_.isInstanceOf[InSubquery]) =>
+          AfterGrouping.split(total)
       }
-
-  private def hasInOutsideCalls(value: Expression): Boolean = value match {
-    case _: InSubquery => true
-    case _: AggregateExpression => false
-    case _ => value.children.exists(hasInOutsideCalls)
-  }
 }

@@ -1,6 +1,6 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.logical.{OptimizerBarrier, Repeatability, SubplanCopy}
+import hypercube.spark.logical.{Repeatability, SubplanCopy}
 import org.apache.spark.sql.catalyst.analysis.DeduplicateRelations
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal, SubExprUtils}
 import org.apache.spark.sql.catalyst.plans.{FullOuter, Inner, LeftAnti, LeftOuter}
@@ -22,8 +22,7 @@ private object SplitCorrelatedFullJoin extends Rule[LogicalPlan] {
           val copy = DeduplicateRelations(Join(half, half, Inner, None, JoinHint.NONE)).children.last.asInstanceOf[Join]
           val nulls = left.output.map(column => Alias(Literal(null, column.dataType), column.name)())
           val unmatched = Join(copy.right, copy.left, LeftAnti, copy.condition, JoinHint.NONE)
-          // Spark fails if a filter empties the first branch of a correlated union.
-          OptimizerBarrier(Union(half, Project(nulls ++ unmatched.output, unmatched)))
+          Union(half, Project(nulls ++ unmatched.output, unmatched))
       }
 
   private def choosingOnce(side: LogicalPlan): LogicalPlan =

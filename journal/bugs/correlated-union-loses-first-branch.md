@@ -1,0 +1,14 @@
+# A correlated union failed when a filter emptied its first branch
+
+**Found by.** An independent tester saw "Unable to rewrite domain join" in three random queries, which were not kept. We found this cause by hand.
+
+**How it showed.** `EXISTS (SELECT ... FROM (SELECT 'out' AS kind ... WHERE src = a.id UNION ALL SELECT 'in' ... WHERE dst = a.id) WHERE kind = 'in')` ended in `INTERNAL_ERROR`.
+
+**Cause.** Spark joins the subquery to the outer row by the first branch's columns. It then drops the empty branch and renames the next one's columns, and cannot follow that renaming.
+
+**Fix.** `KeepFirstBranchOfCorrelatedUnion` puts a barrier over that branch once the filters have been pushed down. `SplitCorrelatedFullJoin` no longer needs a barrier of its own.
+
+Spark still fails if the branch is a join with a `VALUES` list that a filter empties, which it finds before any rule of ours runs. It also failed on a random union of nested joins, with "key not found".
+`CodedFailure` gives `BAD_SQL` and advice for any failure within Spark's decorrelation.
+
+**Test.** `SubqueryOverUnionTest`, and `StoredFunctionsTest` for the refusal.
