@@ -26,3 +26,18 @@ We refuse such a body. The check runs at each call, so a table that gains a colu
 
 A DataFrame remembers the bodies that it was built on. A view is analysed again in that case. A scalar body may have been moved into groupings and windows by then, so it is not replaced: each call leaves a mark, and the query is refused if its version has another definition.
 A call in a place that is evaluated during analysis, such as an argument of `rings`, leaves no mark. A DataFrame that is kept across a replacement then has the old value, as it has for a variable.
+
+## Who finds the parameters
+
+Our walk over the parsed body [missed some names and captured others](../bugs/function-parameter-misread.md), so we looked for a way to let Spark's analyser resolve them.
+These were judged from its source. Only the last was built.
+
+| Option | |
+|---|---|
+| Offer the parameters as the outer row | They reach only one level of subqueries, and are no constants |
+| Offer them as a script's variables, which Spark tries last | A variable is always a constant, so an argument that is a column would need a second rule. And a column would win in silence, so refusing `src = src` needs the walk all the same |
+| Bind the names in a resolution rule of ours | Spark analyses a subquery to its end within one of its own rules, so ours would need the call in a thread-local, and would have to tell the body from the views that it reads |
+| Keep the walk, but over every field of each node, and refuse each name that has a second meaning | Chosen. It has no list of places to forget. It cannot reach an expression that the parser keeps in a closure, as for the arguments of `IDENTIFIER('range')(n)` |
+
+An argument that is read twice is computed once by a lambda over an array of one element. Spark's `With` was the obvious way, but Spark writes it out within a `CASE`.
+A lambda cannot have a subquery, so a body with one still refuses a random argument that it reads twice.

@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import hypercube.spark.fixes.RefuseRoundedAssignments;
 import hypercube.spark.functions.FunctionRules;
 import hypercube.spark.functions.SqlFunction;
 import hypercube.store.catalog.StoredFunction;
@@ -52,6 +53,7 @@ public final class StoredFunctionsExtension implements SparkSessionExtensionsPro
                 definition.returns(),
                 definition.body(),
                 session.sessionState().sqlParser(),
-                function::analyse);
+                function::analyse,
+                RefuseRoundedAssignments::ofArgument);
     }
 }

@@ -48,6 +48,17 @@ class StoredFunctionsTest {
         CREATE FUNCTION paid_by(src INT) RETURNS TABLE (payee BIGINT) RETURN WITH own AS (SELECT * FROM pay WHERE pay.src = paid_by.src) SELECT dst FROM own
         CREATE FUNCTION hunt(slack DOUBLE, smallest INT) RETURNS TABLE RETURN SELECT smallest, accounts FROM rings(TABLE(SELECT * FROM pay WHERE amount > smallest), 'src', 'dst', amount => 'amount', tolerance => slack)
         CREATE FUNCTION first_ids(n INT) RETURNS TABLE RETURN SELECT twice(id) AS id FROM pay ORDER BY id LIMIT n
+        CREATE FUNCTION day_after(day DATE) RETURN day + 1
+        CREATE FUNCTION is_before_nine(text STRING) RETURN text < '9'
+        CREATE FUNCTION is_acme(name STRING COLLATE UTF8_LCASE) RETURN name = 'acme'
+        CREATE FUNCTION pays(payer INT) RETURN EXISTS (SELECT 1 FROM pay WHERE src = payer)
+        CREATE FUNCTION less_itself(x DOUBLE, y BIGINT) RETURN x - x + y
+        CREATE FUNCTION is_both(x DOUBLE) RETURN x + 0 BETWEEN 0.6 AND 0.4
+        CREATE FUNCTION noisy(x DOUBLE) RETURN transform(array(1, 1, 1), one -> one + x)
+        CREATE FUNCTION raised(n INT) RETURNS TABLE RETURN FROM pay |> SET id = id + n |> WHERE src = 1
+        CREATE FUNCTION large(amount INT) RETURNS TABLE RETURN WITH large AS (SELECT * FROM pay WHERE pay.amount > large.amount) SELECT id FROM large
+        CREATE FUNCTION rolled(a INT, b INT) RETURNS TABLE RETURN SELECT concat_ws('-', 1, a, b) FROM pay GROUP BY ROLLUP (a, b)
+        CREATE FUNCTION any_two(n INT) RETURNS TABLE RETURN SELECT -id AS x FROM pay ORDER BY n, id LIMIT 2
         CREATE VIEW doubled AS SELECT twice(payee) AS n FROM paid_by(1)
         """.lines().forEach(driver::sql);
     }
@@ -82,6 +93,27 @@ class StoredFunctionsTest {
             FROM first_ids(2)                                                      | 2 4
             FROM doubled                                                           | 4 6
             SINCE VERSION 0 SELECT twice(payee) FROM paid_by(1)                    | 4 6
+            SELECT twice(2.0) + twice(amount / 5) FROM pay WHERE id = 4            | 8
+            SELECT day_after(TIMESTAMP '2026-03-10 00:00:00')                      | 2026-03-11
+            SELECT is_before_nine(amount) FROM pay WHERE id = 1                    | true
+            SELECT count_if(is_acme(name)) FROM VALUES 'ACME', 'Acme', 'b' v(name) | 2
+            SELECT dst FROM pay GROUP BY dst HAVING pays(dst)                      | 1 2 3
+            SELECT dst AS payee FROM pay GROUP BY dst HAVING NOT pays(dst)         | 7
+            SELECT count(*) FROM pay GROUP BY dst HAVING sent(dst) = 80            | 2
+            SELECT dst FROM pay GROUP BY dst HAVING pays(max(id))                  | 1 2
+            SELECT max(id) AS id FROM pay GROUP BY dst HAVING pays(id)             | 1 3
+            SELECT DISTINCT less_itself(rand(), 7) FROM range(50)                  | 7.0
+            SELECT DISTINCT if(id >= 0, less_itself(rand(), id) - id, 1) FROM range(50) | 0.0
+            SELECT less_itself(rand(), sum(id)) FROM pay                           | 15.0
+            SELECT less_itself(rand(), (SELECT max(id) FROM pay))                  | 5.0
+            SELECT count(*) FROM range(200) WHERE if(id >= 0, is_both(rand()), false) | 0
+            SELECT size(array_distinct(noisy(rand())))                             | 1
+            SELECT twice((SELECT id FROM pay LIMIT 1)) % 2                         | 0
+            SELECT twice((SELECT max(id) FROM pay WHERE src = p.dst)) FROM pay p WHERE id = 1 | 4
+            FROM raised(10)                                                        | 11 14
+            FROM large(90)                                                         | 1 2
+            FROM rolled(1, 1)                                                      | 1 1-1 1-1-1
+            FROM any_two(1)                                                        | -1 -2
             SHOW USER FUNCTIONS LIKE 'tw*'                                         | hypercube.public.twice
             """)
     void aCallGivesWhatItsBodyWould(String sql, String expected) {
@@ -122,7 +154,22 @@ class StoredFunctionsTest {
             SELECT twice(1, 2)                                                      | 1 parameters
             SELECT twice(array(1))                                                  | cannot be made from
             SELECT twice(DISTINCT 1)                                                | no aggregate
-            SELECT twice(rand() * 9)                                                | a column first
+            SELECT sent(int(rand() * 9))                                            | a column first
+            SELECT twice(1.5)                                                       | would be rounded
+            SELECT twice(id / 2) FROM pay                                           | would be rounded
+            FROM first_ids(1.5)                                                     | would be rounded
+            FROM paid_by(1.5)                                                       | would be rounded
+            SELECT is_near(1, 2, slack => 0.5)                                      | would be rounded
+            SELECT day_after(TIMESTAMP '2026-03-10 18:00:00')                       | time of day
+            SELECT day_after('2026-03-10 18:00:00')                                 | time of day
+            CREATE FUNCTION f(n INT DEFAULT 1.5) RETURN n                           | would be rounded
+            CREATE FUNCTION f(id INT) RETURNS TABLE RETURN WITH f AS (FROM pay) SELECT f.id FROM f | rename one
+            CREATE FUNCTION f(id INT) RETURN (SELECT count(*) FROM pay f WHERE EXISTS (SELECT 1 FROM range(9) r WHERE r.id = f.id)) | rename one
+            CREATE FUNCTION f(n INT) RETURNS TABLE RETURN SELECT f.n FROM (SELECT named_struct('n', 1) AS f) | rename one
+            CREATE FUNCTION f(n INT) RETURNS TABLE RETURN SELECT id AS n, n + 1 FROM pay | an alias
+            CREATE FUNCTION f(n INT) RETURNS TABLE RETURN SELECT 0 AS n, count(*) FROM pay GROUP BY n | an alias
+            "CREATE FUNCTION f(src INT) RETURNS TABLE RETURN FROM pay |> SET id = id + src" | write f.src
+            FROM no_such_function(1)                                                | no_such_function
             SELECT sent(max(id)) FROM pay                                           | a column first
             SELECT paid_by(1)                                                       | after FROM
             FROM twice(1)                                                           | gives a value
@@ -133,6 +180,23 @@ class StoredFunctionsTest {
         long before = latest();
         assertRefused(sql, words);
         assertEquals(before, latest());
+    }
+
+    @Test
+    void anArgumentThatIsTooLargeFailsWithoutAnsiModeToo() {
+        session.conf().set("spark.sql.ansi.enabled", false);
+        assertRefused("SELECT twice(id + 4294967296) FROM pay", "CAST_OVERFLOW");
+        session.sql("CREATE TEMPORARY FUNCTION same(n INT) RETURNS INT RETURN n");
+        assertRefused("SELECT same(4294967297)", "CAST_OVERFLOW");
+    }
+
+    @Test
+    void aBodyThatSparkCannotDecorrelateIsRefusedWithACode() {
+        session.sql("""
+                CREATE FUNCTION is_known(who INT) RETURN EXISTS (
+                  SELECT 1 FROM (SELECT * FROM VALUES (1) v(id) WHERE id = 2) JOIN (SELECT * FROM pay WHERE src = who) USING (id)
+                  UNION ALL SELECT 1 FROM pay WHERE dst = who)""");
+        assertRefused("SELECT id FROM pay WHERE is_known(id)", "cannot be turned into a join");
     }
 
     @Test

@@ -26,6 +26,7 @@ object FunctionRules {
   def install(extensions: SparkSessionExtensions, functions: Lookup): Unit = {
     extensions.injectHintResolutionRule(new FindCalls(_, functions))
     extensions.injectResolutionRule(_ => ExpandCalls)
+    extensions.injectPostHocResolutionRule(_ => ExpandCalls)
     extensions.injectPostHocResolutionRule(_ => RememberLostCalls)
     extensions.injectPlanNormalizationRule(new RequireSameDefinitions(_, functions))
   }
@@ -51,7 +52,7 @@ object FunctionRules {
     override def apply(plan: LogicalPlan): LogicalPlan = plan
       .resolveOperatorsWithPruning(_.containsPattern(UNRESOLVED_TABLE_VALUED_FUNCTION)) {
         case call: UnresolvedTableValuedFunction =>
-          find(call.name, catalog.lookupBuiltinOrTempTableFunction(_).nonEmpty).fold[LogicalPlan](call) { function =>
+          find(call.name, isSparksTableFunction).fold[LogicalPlan](leftToSpark(call)) { function =>
             if (!function.givesTable) function.refuse("it gives a value, so it cannot stand after FROM")
             PendingTable(function, call.functionArgs)
           }
@@ -68,6 +69,15 @@ object FunctionRules {
         }
       }
 
+    private def isSparksTableFunction(name: String): Boolean = catalog.lookupBuiltinOrTempTableFunction(name).nonEmpty
+
+    /** Outside its own catalog, Spark would say that there are no table functions at all, and would not name this one. */
+    private def leftToSpark(call: UnresolvedTableValuedFunction): LogicalPlan = {
+      def scope = AnalysisContext.get.catalogAndNamespace.headOption.getOrElse(session.catalog.currentCatalog())
+      if (call.name.size > 1 || isSparksTableFunction(call.name.head) || scope == "spark_catalog") call
+      else call.failAnalysis("UNRESOLVABLE_TABLE_VALUED_FUNCTION", Map("name" -> call.name.head))
+    }
+
     private def find(name: Seq[String], isSparks: String => Boolean): Option[SqlFunction] =
       if (name.size == 1 && isSparks(name.head)) None else functions.find(session, name).toScala
   }
@@ -78,6 +88,8 @@ object FunctionRules {
       val expanded = plan.resolveOperatorsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) { case step =>
         step.transformExpressionsUpWithPruning(_.containsPattern(UNRESOLVED_FUNCTION)) {
           case call: PendingCall if call.childrenResolved => values.addOne(call.function.valueOf(call.children)).last
+          case call: WaitingCall if call.childrenResolved && !WaitingCall.mustWait(call.children) =>
+            values.addOne(call.function.valueOf(call.children)).last
         } match {
           case PendingTable(function, arguments) if arguments.forall(_.resolved) => function.tableOf(arguments)
           case other => other

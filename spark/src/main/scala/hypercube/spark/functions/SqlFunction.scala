@@ -4,6 +4,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
 import java.util.Locale
 
 import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.spark.logical.WrittenCast
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedAlias}
 import org.apache.spark.sql.catalyst.expressions._
@@ -21,6 +22,7 @@ import org.apache.spark.sql.types.{DataType, StructField}
  * @param parameterList empty if there are no parameters
  * @param returns empty if the body decides
  * @param analyse analyses and checks a plan in the function's own scope
+ * @param exactly makes the cast of an argument fail where it would change the value
  */
 final class SqlFunction(
     val fullName: Seq[String],
@@ -29,7 +31,8 @@ final class SqlFunction(
     returns: String,
     body: String,
     parser: ParserInterface,
-    analyse: java.util.function.UnaryOperator[LogicalPlan]) {
+    analyse: java.util.function.UnaryOperator[LogicalPlan],
+    exactly: java.util.function.Function[Cast, Expression]) {
   private def name: String = fullName.last
 
   /** All that decides what a call gives. */
@@ -42,7 +45,8 @@ final class SqlFunction(
   def check(): Unit = {
     if (parameters.dropWhile(defaultOf(_).isEmpty).exists(defaultOf(_).isEmpty))
       refuse("put the parameters that have defaults last")
-    val binding = new ParameterBinding(name, parameters.map(own => own -> defaultOf(own)), refuse)
+    for (own <- parameters; value <- defaultOf(own) if value.contextIndependentFoldable) passed(value, own).eval()
+    val binding = binder(parameters.map(defaultOf))
     try expand(binding)
     catch { case mistake @ (_: AnalysisException | _: CodedException) if binding.lacksAConstant(mistake.getMessage) => }
   }
@@ -50,8 +54,9 @@ final class SqlFunction(
   private[functions] def valueOf(arguments: Seq[Expression]): Expression = {
     val binding = bound(arguments)
     val label = s"$name(${arguments.map(toPrettySQL(_)).mkString(", ")})"
-    ExpandedCall(binding.inValue(explained(expand(binding)).expressions.head.children.head), fullName, definition)(
-      label)
+    val value = explained(expand(binding)).expressions.head.children.head
+    if (WaitingCall.mustWait(arguments) && binding.isReadInSubquery(value)) WaitingCall(this, arguments, value.dataType)
+    else ExpandedCall(binding.inValue(value), fullName, definition)(label)
   }
 
   private[functions] def tableOf(arguments: Seq[Expression]): LogicalPlan = {
@@ -64,9 +69,7 @@ final class SqlFunction(
     Filter(ExpandedCall(Literal.TrueLiteral, fullName, definition)(name), rows)
 
   private def expand(binding: ParameterBinding): LogicalPlan = {
-    val parsed = if (givesTable) parser.parseQuery(body) else scalarQuery
-    val analysed = analyse(binding.inParsed(parsed))
-    binding.requireNoAmbiguity(analysed)
+    val analysed = binding.analysed(if (givesTable) parser.parseQuery(body) else scalarQuery, analyse(_))
     analysed match {
       case _ if givesTable => withDeclaredColumns(analysed)
       case Project(Seq(_: Alias), _: OneRowRelation) => analysed
@@ -98,25 +101,33 @@ final class SqlFunction(
     if (arguments.exists(_.exists(_.isInstanceOf[FunctionTableSubqueryArgumentExpression])))
       refuse("a TABLE cannot be its argument")
     val inOrder = NamedParametersSupport.defaultRearrange(signature, arguments, name, caseInsensitiveResolution)
+    binder(inOrder.map(Some(_)))
+  }
+
+  private def binder(arguments: Seq[Option[Expression]]): ParameterBinding =
     new ParameterBinding(
       name,
-      parameters.lazyZip(inOrder).map((own, value) => own -> Some(converted(value, own))),
+      parameters.lazyZip(arguments).map((own, value) => own -> value.map(passed(_, own))),
       refuse)
-  }
+
+  private def passed(argument: Expression, to: StructField): Expression =
+    if (argument.dataType == to.dataType) argument else exactly(castOf(argument, to))
 
   private def defaultOf(parameter: StructField): Option[Expression] = PlanInternals.defaultOf(parameter).map { text =>
     val value = Alias(parser.parseExpression(text), parameter.name)()
     analyse(Project(Seq(value), OneRowRelation())) match {
-      case Project(Seq(Alias(constant, _)), _: OneRowRelation) if !SubqueryExpression.hasSubquery(constant) =>
-        converted(constant, parameter)
+      case Project(Seq(Alias(constant, _)), _: OneRowRelation) if !SubqueryExpression.hasSubquery(constant) => constant
       case _ => refuse(s"the default of ${parameter.name} must be a constant")
     }
   }
 
-  private def converted(value: Expression, to: StructField): Expression = {
+  private def converted(value: Expression, to: StructField): Expression =
+    if (value.dataType == to.dataType) value else castOf(value, to)
+
+  /** The definition has asked for this type, so no rule may look through the cast as it does through one of Spark's. */
+  private def castOf(value: Expression, to: StructField): Cast = {
     val cast = Cast(value, to.dataType, Some(SQLConf.get.sessionLocalTimeZone))
-    if (value.dataType == to.dataType) value
-    else if (cast.checkInputDataTypes().isSuccess) cast
+    if (cast.checkInputDataTypes().isSuccess) WrittenCast.marked(cast)
     else refuse(s"${to.name} is ${to.dataType.sql}, and cannot be made from ${value.dataType.sql}")
   }
 
