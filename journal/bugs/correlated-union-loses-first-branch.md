@@ -8,7 +8,9 @@
 
 **Fix.** `KeepFirstBranchOfCorrelatedUnion` puts a barrier over that branch once the filters have been pushed down. `SplitCorrelatedFullJoin` no longer needs a barrier of its own.
 
-Spark still fails if the branch is a join with a `VALUES` list that a filter empties, which it finds before any rule of ours runs. It also failed on a random union of nested joins, with "key not found".
-`CodedFailure` gives `BAD_SQL` and advice for any failure within Spark's decorrelation.
+Spark still fails if the branch is a join with a `VALUES` list that a filter empties, which it finds before any rule of ours runs. `CodedFailure` gives `BAD_SQL` and advice for any failure within Spark's decorrelation.
+
+Random subqueries showed a second cause. If both sides of a join read the outer row, each gets a copy of it, and a union above them passes on only one. The query then failed in one of three ways.
+`RefuseUnsupportedCorrelations` refuses that form before it runs, and a sweep therefore pastes such a parameter.
 
 **Test.** `SubqueryOverUnionTest`, and `StoredFunctionsTest` for the refusal.

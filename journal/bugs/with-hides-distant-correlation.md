@@ -6,6 +6,6 @@
 
 **Cause.** Spark cannot decorrelate a column from two levels out. It normally finds no such name, but here the name is resolved in the WITH, one level higher.
 
-**Fix.** `RefuseDistantCorrelation` requires that each outer column of a subquery comes from the operator that has the subquery. Otherwise the query is refused with `BAD_SQL` before it runs.
+**Fix.** `RefuseUnsupportedCorrelations` requires that each outer column of a subquery comes from the operator that has the subquery. Otherwise the query is refused with `BAD_SQL` before it runs.
 
 **Test.** `CorrelatedOperandsTest`.

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A BETWEEN or a nullif that reads the outer row means what its comparisons do. */
+/** A BETWEEN or a nullif that reads the outer row means what its comparisons do, and what Spark cannot decorrelate is refused. */
 @Tag("slow")
 class CorrelatedOperandsTest {
     private final SparkSession session = SmallPayments.addedTo(LocalSpark.session());
@@ -72,6 +72,15 @@ class CorrelatedOperandsTest {
         assertEquals(
                 ErrorCode.BAD_SQL,
                 assertThrows(CodedException.class, () -> rowsOf(query)).code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s UNION ALL SELECT 1", "SELECT a.risk UNION %s", "%s EXCEPT SELECT 1"})
+    void norCanBothSidesOfAJoinWithinASetOperationReadTheOuterRow(String form) {
+        var query = "SELECT 1 FROM accounts a, LATERAL (%s)".formatted(form.formatted("""
+                SELECT x.id FROM (SELECT * FROM transfers WHERE src = a.id) x
+                JOIN (SELECT * FROM transfers WHERE dst = a.id) y ON x.dst = y.src"""));
+        assertEquals(ErrorCode.BAD_SQL, assertThrows(CodedException.class, () -> rowsOf(query)).code());
     }
 
     private List<String> rowsOf(String query) {

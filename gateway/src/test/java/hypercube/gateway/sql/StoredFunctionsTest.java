@@ -110,6 +110,7 @@ class StoredFunctionsTest {
             SELECT size(array_distinct(noisy(rand())))                             | 1
             SELECT twice((SELECT id FROM pay LIMIT 1)) % 2                         | 0
             SELECT twice((SELECT max(id) FROM pay WHERE src = p.dst)) FROM pay p WHERE id = 1 | 4
+            SELECT twice((SELECT id FROM pay WHERE src = p.dst LIMIT 1)) % 2 FROM pay p WHERE id = 3 | 0
             FROM raised(10)                                                        | 11 14
             FROM large(90)                                                         | 1 2
             FROM rolled(1, 1)                                                      | 1 1-1 1-1-1

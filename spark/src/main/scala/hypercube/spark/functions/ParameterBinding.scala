@@ -132,9 +132,11 @@ private object ParameterBinding {
   private def subqueriesOf(value: Expression): Seq[LogicalPlan] =
     value.collect { case subquery: SubqueryExpression => subquery.plan }
 
-  /** Whether two copies of an argument may have different values. */
-  private def mayDiffer(value: Expression): Boolean =
-    !value.deterministic || subqueriesOf(value).exists(Repeatability.makesAChoice)
+  /** Whether two copies of an argument may have different values. Those of an uncorrelated subquery share one result. */
+  private def mayDiffer(value: Expression): Boolean = !value.deterministic || value.exists {
+    case subquery: SubqueryExpression => subquery.isCorrelated && Repeatability.makesAChoice(subquery.plan)
+    case _ => false
+  }
 
   /** A lambda may run many times, and Spark may write out the shared operand of a BETWEEN. */
   private def readings(body: Expression, parameter: Placeholder): Int = body match {
