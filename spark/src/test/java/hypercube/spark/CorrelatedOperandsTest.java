@@ -80,7 +80,9 @@ class CorrelatedOperandsTest {
         var query = "SELECT 1 FROM accounts a, LATERAL (%s)".formatted(form.formatted("""
                 SELECT x.id FROM (SELECT * FROM transfers WHERE src = a.id) x
                 JOIN (SELECT * FROM transfers WHERE dst = a.id) y ON x.dst = y.src"""));
-        assertEquals(ErrorCode.BAD_SQL, assertThrows(CodedException.class, () -> rowsOf(query)).code());
+        assertEquals(
+                ErrorCode.BAD_SQL,
+                assertThrows(CodedException.class, () -> rowsOf(query)).code());
     }
 
     private List<String> rowsOf(String query) {

@@ -45,5 +45,7 @@ private object RefuseUnsupportedCorrelations extends (LogicalPlan => Unit) {
   }
 
   private def refuse(reason: String, advice: String): Nothing =
-    throw new CodedException(ErrorCode.BAD_SQL, s"A correlated subquery cannot be turned into a join: $reason. $advice.")
+    throw new CodedException(
+      ErrorCode.BAD_SQL,
+      s"A correlated subquery cannot be turned into a join: $reason. $advice.")
 }
