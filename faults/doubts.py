@@ -1,4 +1,4 @@
-"""Leaves keyless INSERTs in doubt, and has their clients send them again as the errors advise. `checker/resent.py` judges."""
+"""Leaves keyless INSERTs in doubt, and sends them again as the errors advise. `checker/resent.py` judges."""
 
 import contextlib
 import functools

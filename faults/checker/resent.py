@@ -1,4 +1,4 @@
-"""Replays the keyless INSERTs of `faults/run doubts`, with the repeats that their errors advised, against the table at the end."""
+"""Replays the keyless INSERTs of `faults/run doubts`, and their advised repeats, against the table at the end."""
 
 import collections
 from collections.abc import Iterator
