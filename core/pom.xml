@@ -23,6 +23,13 @@
   </dependencyManagement>
 
   <dependencies>
+    <!-- Every process has it from Spark or from Hadoop. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>2.21.2</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>

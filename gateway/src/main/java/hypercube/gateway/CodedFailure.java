@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkThrowable;
@@ -26,6 +27,13 @@ import org.apache.spark.sql.hypercube.DamagedBytesException;
 public record CodedFailure(ErrorCode code, String message) {
     private static final int MAX_CAUSES = 20;
     private static final String JOB_CANCELLED = "SPARK_JOB_CANCELLED";
+
+    /** A message may quote a value of any length, and is kept in logs and reports. */
+    private static final int MOST_CHARACTERS = 8000;
+
+    public CodedFailure {
+        message = StringUtils.abbreviateMiddle(message, " ... ", MOST_CHARACTERS);
+    }
 
     public static CodedFailure of(Throwable thrown) {
         List<Throwable> causes = causesOf(thrown);

@@ -3,11 +3,12 @@ package hypercube.gateway;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.core.files.JsonMappers;
 import java.io.UncheckedIOException;
 
 /** JSON for maps, lists and records, on one line. */
 public final class Json {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = JsonMappers.create();
 
     private Json() {}
 

@@ -1,5 +1,6 @@
 package hypercube.cluster.config;
 
+import hypercube.core.files.JsonMappers;
 import hypercube.gateway.heartbeat.HostProbe;
 import java.io.File;
 import java.io.IOException;
@@ -51,13 +52,14 @@ public record InstalledBuild(Path root, Path folder) {
         }
     }
 
-    /** Two jars of ours come too, for {@link OwnAddressSockets} and {@link HdfsSecurity}. */
+    /** Three jars of ours come too, for {@link OwnAddressSockets}, {@link HdfsSecurity} and {@link JsonMappers}. */
     String hdfsClassPath() throws IOException {
         return String.join(
                 File.pathSeparator,
                 jarsIn(folder.resolve("hdfs")),
                 jarOf(InstalledBuild.class),
-                jarOf(HostProbe.class));
+                jarOf(HostProbe.class),
+                jarOf(JsonMappers.class));
     }
 
     private String jarOf(Class<?> ours) {

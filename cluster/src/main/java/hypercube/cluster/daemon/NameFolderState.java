@@ -1,6 +1,7 @@
 package hypercube.cluster.daemon;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import java.io.IOException;
 
 /**
@@ -13,7 +14,7 @@ enum NameFolderState {
     NEEDS_ROOM,
     NEEDS_RESTART;
 
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMappers.create();
 
     /** Enough for its log of edits, which grows in steps of a megabyte. */
     private static final long SPARE_BYTES = 16 << 20;

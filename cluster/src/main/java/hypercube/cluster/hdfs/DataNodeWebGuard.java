@@ -1,6 +1,7 @@
 package hypercube.cluster.hdfs;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -67,7 +68,7 @@ public final class DataNodeWebGuard extends FilterInitializer {
 
         /** The DataNode finds this by its name, and hands the result to the constructor. */
         public static ObjectMapper initializeState(Configuration settings) {
-            return new ObjectMapper();
+            return JsonMappers.create();
         }
 
         @Override

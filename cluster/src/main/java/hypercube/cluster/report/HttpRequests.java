@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -23,7 +24,7 @@ import javax.net.ssl.SSLSocketFactory;
 
 /** Small requests with a time limit, from a JVM that must stay small. Any answer but success is an IOException. */
 public record HttpRequests(Duration timeout, Map<String, String> headers, Optional<SSLContext> tls) {
-    public static final ObjectMapper JSON = new ObjectMapper();
+    public static final ObjectMapper JSON = JsonMappers.create();
 
     /** The JDK uses a connection again only for the same factory, and a context makes a new one each time. */
     private static final Map<SSLContext, SSLSocketFactory> FACTORIES = Collections.synchronizedMap(new WeakHashMap<>());

@@ -2,9 +2,10 @@ package hypercube.spark.foreign
 
 import scala.jdk.OptionConverters._
 
-import com.fasterxml.jackson.databind.ObjectMapper
 import com.fasterxml.jackson.databind.node.ObjectNode
 import org.apache.commons.codec.digest.DigestUtils
+
+import hypercube.core.files.JsonMappers
 
 /** The states in a [[PinLog]]. Each is stored as JSON under a hash of its name, and has that name in it for people to read. */
 private final class StoredPins(log: PinLog) {
@@ -21,7 +22,7 @@ private final class StoredPins(log: PinLog) {
 }
 
 private object StoredPins {
-  private val Json = new ObjectMapper
+  private val Json = JsonMappers.create()
 
   def newState(): ObjectNode = Json.createObjectNode()
 }

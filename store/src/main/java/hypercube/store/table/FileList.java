@@ -1,6 +1,7 @@
 package hypercube.store.table;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import java.io.ByteArrayInputStream;
@@ -39,7 +40,7 @@ record FileList(
     /** The header's key for a JSON array, with one {@link Details} for each entry. */
     private static final String DETAILS = "hypercube.files";
 
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMappers.create();
 
     /** The components' names are part of the stored format. */
     private record Details(FileChecksum checksum, long version, List<SnapshotContents.Part> parts) {

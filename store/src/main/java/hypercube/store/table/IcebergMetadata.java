@@ -1,5 +1,6 @@
 package hypercube.store.table;
 
+import hypercube.core.files.JsonMappers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.iceberg.TableMetadata;
@@ -8,11 +9,12 @@ import org.apache.iceberg.shaded.com.fasterxml.jackson.core.JsonFactory;
 import org.apache.iceberg.shaded.com.fasterxml.jackson.core.StreamReadConstraints;
 import org.apache.iceberg.shaded.com.fasterxml.jackson.databind.ObjectMapper;
 
-/** Parses a metadata file without Iceberg's limit on a string, since our properties grow with a table's files. */
+/** Parses a metadata file with the limits of {@link JsonMappers}. Iceberg takes only the trees of its own copy of Jackson. */
 final class IcebergMetadata {
     private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(Integer.MAX_VALUE)
+                    .maxStringLength(JsonMappers.MOST_CHARACTERS)
+                    .maxNameLength(JsonMappers.MOST_CHARACTERS)
                     .build())
             .build());
 

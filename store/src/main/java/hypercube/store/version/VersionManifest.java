@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import org.apache.commons.lang3.ArrayUtils;
 
 /** A version as a file: one line with the format and a checksum, then JSON. */
 final class VersionManifest {
-    private static final ObjectMapper JSON = new ObjectMapper()
+    private static final ObjectMapper JSON = JsonMappers.create()
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final int HEADER_BYTES = header(new byte[0]).length;
