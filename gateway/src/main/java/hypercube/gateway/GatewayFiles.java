@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.common.io.FileBackedOutputStream;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.disk.ConfirmedReads;
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.FolderSync;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.VerifiedOutput;
@@ -19,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStreamBuilder;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -118,15 +120,20 @@ public final class GatewayFiles {
         }
     }
 
-    /** @param beforeChunk may stop the copying by throwing */
-    public static void copy(Path source, Path target, Runnable beforeChunk) throws IOException {
+    /**
+     * @param beforeChunk may stop the copying by throwing
+     * @return the checksum of what was copied
+     */
+    public static FileChecksum copy(Path source, Path target, Runnable beforeChunk) throws IOException {
+        var copied = new FileChecksum.Sink();
         try (var in = ask(source, disk -> disk.open(source));
                 var out = create(target)) {
             do {
                 beforeChunk.run();
-            } while (ByteStreams.limit(in, COPY_CHUNK_BYTES).transferTo(out) > 0);
+            } while (ByteStreams.limit(in, COPY_CHUNK_BYTES).transferTo(new TeeOutputStream(out, copied)) > 0);
             out.hsync();
         }
+        return copied.checksum();
     }
 
     /** Readers see the old text or the new one, whole. */

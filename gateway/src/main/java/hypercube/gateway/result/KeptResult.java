@@ -2,22 +2,15 @@ package hypercube.gateway.result;
 
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
-import hypercube.gateway.Json;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.ResultReport;
 import hypercube.store.table.ReaderSettings;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -54,14 +47,10 @@ public record KeptResult(
         implements FileIndex {
 
     public static KeptResult at(Path folder, String query, String night, String reader) throws IOException {
-        try {
-            byte[] text = GatewayFiles.read(new Path(folder, ResultPublisher.REPORT), 0, Integer.MAX_VALUE);
-            JsonNode report = Json.read(new String(text, StandardCharsets.UTF_8), JsonNode.class);
-            List<FileStatus> files = filesOf(folder, report);
-            return new KeptResult(query, night, reader, report.path("id").asText(), schemaOf(files.get(0)), files, "");
-        } catch (UncheckedIOException malformed) {
-            throw damaged(folder, "its report cannot be read");
-        }
+        byte[] text = GatewayFiles.read(new Path(folder, ResultReport.FILE), 0, Integer.MAX_VALUE);
+        var report = ResultReport.parse(text, folder.toString());
+        List<FileStatus> files = ResultVerifier.soundFilesOf(folder, report);
+        return new KeptResult(query, night, reader, report.run(), schemaOf(files.get(0)), files, "");
     }
 
     /** The result that this step of a plan scans, if it scans one. */
@@ -131,23 +120,6 @@ public record KeptResult(
         return query + " of the night " + night;
     }
 
-    private static List<FileStatus> filesOf(Path folder, JsonNode report) throws IOException {
-        Map<String, FileStatus> found = Stream.of(GatewayFiles.list(folder))
-                .collect(Collectors.toMap(file -> file.getPath().getName(), file -> file));
-        var files = new ArrayList<FileStatus>();
-        for (JsonNode length : report.path(ResultParts.LENGTHS)) {
-            String name = ResultParts.name(report, files.size());
-            if (!found.containsKey(name) || found.get(name).getLen() != length.asLong()) {
-                throw damaged(folder, name + " is lost, or has another length");
-            }
-            files.add(found.get(name));
-        }
-        if (files.isEmpty()) {
-            throw damaged(folder, "its report names no file");
-        }
-        return List.copyOf(files);
-    }
-
     /** The columns' metadata tells of the tables that the query read, such as which columns are hidden, and is left out. */
     private static StructType schemaOf(FileStatus file) throws IOException {
         try (var parquet = ParquetFileReader.open(HadoopInputFile.fromStatus(file, SparkInternals.hadoopSettings()))) {
@@ -157,12 +129,9 @@ public record KeptResult(
                 schema = schema.add(column.name(), column.dataType());
             }
             return schema;
+        } catch (ChecksumException damage) {
+            throw ResultReport.damaged(
+                    file.getPath().getParent().toString(), file.getPath().getName() + " fails its checksum");
         }
-    }
-
-    private static CodedException damaged(Path folder, String how) {
-        return new CodedException(
-                ErrorCode.CORRUPT_STORE,
-                "The result in %s is damaged: %s. Read another night's, or drop this night.".formatted(folder, how));
     }
 }

@@ -12,6 +12,7 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.internals.CollectJob;
 import hypercube.spark.runtime.codegen.PackedRows;
+import hypercube.store.disk.FileChecksum;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
@@ -37,16 +39,24 @@ import org.apache.spark.sql.types.StructType;
  * @param head the first file, held in memory; it has the schema even if it has no rows
  * @param parts the other files
  * @param lengths the bytes that were written to each file, beginning with the head
+ * @param checksums those of the same bytes
  * @param first the first rows, as many as were asked for
  */
 public record ResultFiles(
-        byte[] head, List<Path> parts, List<Long> lengths, long rows, List<InternalRow> first, ResultFormat format) {
+        byte[] head,
+        List<Path> parts,
+        List<Long> lengths,
+        List<FileChecksum> checksums,
+        long rows,
+        List<InternalRow> first,
+        ResultFormat format) {
     /** What all tasks of a query together may send back, rather than write. */
     private static final int REPLY_BYTES = 16 << 20;
 
     /** The rows themselves, or else the file that holds them and only the first of them. */
     @DefaultSerializer(JavaSerializer.class) // A site may use Kryo, which cannot write a record.
-    private record TaskOutput(PackedRows packed, String file, long fileBytes, long rows) implements Serializable {}
+    private record TaskOutput(PackedRows packed, String file, long fileBytes, FileChecksum checksum, long rows)
+            implements Serializable {}
 
     private interface Encoder extends Serializable {
         long write(Iterator<InternalRow> rows, OutputStream out) throws IOException;
@@ -66,12 +76,12 @@ public record ResultFiles(
         List<TaskOutput> replies = CollectJob.run(query, (rows, tasks) -> {
             var packed = PackedRows.take(rows, schema, Integer.MAX_VALUE, REPLY_BYTES / tasks);
             if (!rows.hasNext()) {
-                return new TaskOutput(packed, null, 0, packed.count());
+                return new TaskOutput(packed, null, 0, null, packed.count());
             }
             var file = new Path(folder, "attempt-" + TaskContext.get().taskAttemptId());
             TaskOutput written = write(encoder, Iterators.concat(packed.iterator(), rows), file);
             var first = PackedRows.take(packed.iterator(), schema, firstRows, Integer.MAX_VALUE);
-            return new TaskOutput(first, written.file(), written.fileBytes(), written.rows());
+            return new TaskOutput(first, written.file(), written.fileBytes(), written.checksum(), written.rows());
         });
 
         var head = new ByteArrayOutputStream();
@@ -85,10 +95,15 @@ public record ResultFiles(
                 files.add(write(encoder, between, new Path(scratch, "replies-" + files.size())));
             }
         }
+        byte[] headBytes = head.toByteArray();
         return new ResultFiles(
-                head.toByteArray(),
+                headBytes,
                 files.stream().map(output -> new Path(output.file())).toList(),
                 Stream.concat(Stream.of((long) head.size()), files.stream().map(TaskOutput::fileBytes))
+                        .toList(),
+                Stream.concat(
+                                Stream.of(FileChecksum.of(headBytes)),
+                                files.stream().map(TaskOutput::checksum))
                         .toList(),
                 replies.stream().mapToLong(TaskOutput::rows).sum(),
                 Lists.newArrayList(
@@ -106,10 +121,11 @@ public record ResultFiles(
 
     private static TaskOutput write(Encoder encoder, Iterator<InternalRow> rows, Path file) throws IOException {
         try (var out = GatewayFiles.create(file)) {
-            var counted = new CountingOutputStream(out);
+            var written = new FileChecksum.Sink();
+            var counted = new CountingOutputStream(new TeeOutputStream(out, written));
             long count = encoder.write(rows, counted);
             out.hsync();
-            return new TaskOutput(null, file.toString(), counted.getCount(), count);
+            return new TaskOutput(null, file.toString(), counted.getCount(), written.checksum(), count);
         }
     }
 

@@ -3,6 +3,7 @@ package hypercube.gateway.result;
 import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.store.ResultReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -10,12 +11,12 @@ import java.util.TreeSet;
 
 /** The files of a result's folder. Its report gives the length of each, as its writer counted it. */
 public final class ResultParts {
-    public static final String LENGTHS = "part_bytes";
+    public static final String LENGTHS = ResultReport.LENGTHS;
 
     private ResultParts() {}
 
     public static String name(JsonNode report, int index) {
-        return "part-%05d.%s".formatted(index, ResultFormat.in(report).extension());
+        return ResultReport.partName(index, ResultFormat.in(report).extension());
     }
 
     /**

@@ -5,6 +5,8 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
+import hypercube.store.ResultReport;
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.LocationParser;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +27,7 @@ import org.apache.hadoop.fs.Path;
  * that wakes up late cannot add to a published result. In an object store, an {@link ObjectStoreCommit} stands for the rename.
  */
 public final class ResultPublisher implements AutoCloseable {
-    static final String REPORT = "_report.json";
+    static final String REPORT = ResultReport.FILE;
     private static final int MAX_REPORT_BYTES = 64 << 20;
 
     private final Path target;
@@ -93,7 +95,15 @@ public final class ResultPublisher implements AutoCloseable {
         byte[] originalReport = GatewayFiles.read(new Path(original, REPORT), 0, MAX_REPORT_BYTES);
         JsonNode described = Json.read(new String(originalReport, StandardCharsets.UTF_8), JsonNode.class);
         for (int i = 0; i <= parts; i++) {
-            GatewayFiles.copy(part(original, described, i), part(draft, described, i), requireRoom);
+            FileChecksum recorded = ResultReport.checksumIn(described, i);
+            FileChecksum copied =
+                    GatewayFiles.copy(part(original, described, i), part(draft, described, i), requireRoom);
+            if (recorded.isKnown() && !copied.confirms(recorded)) {
+                throw new CodedException(
+                        ErrorCode.FAILED,
+                        "The result is damaged, so it was not published: %s fails its checksum. Run the query again."
+                                .formatted(part(original, described, i)));
+            }
         }
         publishDraft(report, described);
     }

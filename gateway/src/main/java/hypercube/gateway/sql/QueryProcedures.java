@@ -29,6 +29,7 @@ import hypercube.spark.Hypercube;
 import hypercube.spark.limits.GatherBudget;
 import hypercube.spark.query.ExpectedQuery;
 import hypercube.spark.runtime.scope.PlanningLimit;
+import hypercube.store.ResultReport;
 import hypercube.store.catalog.ReplacedTables;
 import java.time.Duration;
 import java.util.List;
@@ -308,6 +309,10 @@ final class QueryProcedures {
         run.query().note("parts", result.parts().size());
         run.query().note(ResultFormat.FIELD, result.format().extension());
         run.query().note(ResultParts.LENGTHS, result.lengths());
+        run.query()
+                .note(
+                        ResultReport.CHECKSUMS,
+                        result.checksums().stream().map(ResultReport::entryOf).toList());
         return result;
     }
 
