@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a {@link SnapshotSeal} to each snapshot that lacks checksums. Its only change is to replace a metadata file,
+ * Gives a {@link SnapshotSeal} to each snapshot that lacks checksums, or the guard against Iceberg's upkeep. Its only change is to replace a metadata file,
  * atomically, by one that lists the same rows. So it may stop anywhere, and needs no lock against other processes.
  */
 record ChecksumMigration(
@@ -46,6 +46,7 @@ record ChecksumMigration(
                 Map<String, FileChecksum> trusted = trustedIn(stored.contents());
                 known.putAll(trusted);
                 boolean isComplete = stored.isSealed()
+                        && stored.isGuarded()
                         && filesNotIn(trusted, stored.contents()).isEmpty();
                 if (!isComplete && checksums.mayReplace(stored.name())) {
                     lacking.add(snapshot);
@@ -64,7 +65,7 @@ record ChecksumMigration(
         known.putAll(verifier.establish(filesNotIn(known, table), table.schema()));
         Map<String, FileChecksum> best = new HashMap<>(table.checksums());
         best.putAll(Maps.filterKeys(known, table.fileNames()::contains));
-        if (!stored.isSealed() || !best.equals(table.checksums())) {
+        if (!stored.isSealed() || !stored.isGuarded() || !best.equals(table.checksums())) {
             checksums.replace(stored.name(), stored.sealedWith(best));
         }
     }

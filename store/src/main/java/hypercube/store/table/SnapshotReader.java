@@ -1,9 +1,11 @@
 package hypercube.store.table;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.core.files.JsonMappers;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
@@ -16,6 +18,7 @@ import java.util.Map;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 
@@ -38,7 +41,7 @@ record SnapshotReader(StoreDisk disk, Map<String, FileList> known) {
 
     private static final String FILE_VERSIONS = "hypercube.file-versions";
 
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMappers.create();
 
     /** One that takes all from the disk, and each list once. */
     SnapshotReader(StoreDisk disk) {
@@ -54,18 +57,18 @@ record SnapshotReader(StoreDisk disk, Map<String, FileList> known) {
             List<FileList> lists = metadata.currentSnapshot().dataManifests(io).stream()
                     .map(manifest -> listOf(manifest, metadata, io))
                     .toList();
-            String traits = metadata.property(TRAITS, null);
             SnapshotContents table = new SnapshotContents(
-                    (StructType) DataType.fromJson(metadata.property(COLUMNS, metadata.property(SPARK_SCHEMA, ""))),
+                    schemaIn(metadata),
                     filesIn(
                             lists,
                             seal,
                             JSON.readValue(metadata.property(FILE_VERSIONS, "{}"), new TypeReference<>() {})),
-                    traits == null ? TableTraits.NONE : JSON.readValue(traits, TableTraits.class));
+                    traitsIn(metadata));
             if (table.rows() != snapshot.rows()) {
                 throw new IllegalStateException("it lists %d rows, not %d".formatted(table.rows(), snapshot.rows()));
             }
-            return new StoredSnapshot(snapshot.metadata(), json, !seal.isEmpty(), io.seen(), lists, table);
+            boolean isGuarded = !metadata.propertyAsBoolean(TableProperties.GC_ENABLED, true);
+            return new StoredSnapshot(snapshot.metadata(), json, !seal.isEmpty(), isGuarded, io.seen(), lists, table);
         } catch (DiskFileIO.ReadFailure failure) {
             if (failure.getCause() instanceof ChecksumException damage) {
                 throw damaged(damage);
@@ -73,12 +76,38 @@ record SnapshotReader(StoreDisk disk, Map<String, FileList> known) {
             throw failure.getCause();
         } catch (ChecksumException damage) {
             throw damaged(damage);
-        } catch (RuntimeException damage) {
+        } catch (RuntimeException | JsonProcessingException damage) {
             throw new CodedException(
                     ErrorCode.CORRUPT_STORE,
                     "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
                     damage);
         }
+    }
+
+    /** Refuses a metadata file that is about to be written, unless a later process could read the table from it. */
+    static void requireReadable(byte[] json, SnapshotContents table) {
+        try {
+            TableMetadata metadata = IcebergMetadata.parse(json);
+            schemaIn(metadata);
+            if (!traitsIn(metadata).equals(table.traits())) {
+                throw new IOException("Its text has a character that is not valid Unicode.");
+            }
+        } catch (IOException | RuntimeException unreadable) {
+            throw new CodedException(
+                    ErrorCode.UNSUPPORTED_INPUT,
+                    "The %s was not saved, since it could not be read back. %s"
+                            .formatted(table.traits().kind(), unreadable.getMessage()),
+                    unreadable);
+        }
+    }
+
+    private static StructType schemaIn(TableMetadata metadata) {
+        return (StructType) DataType.fromJson(metadata.property(COLUMNS, metadata.property(SPARK_SCHEMA, "")));
+    }
+
+    private static TableTraits traitsIn(TableMetadata metadata) throws JsonProcessingException {
+        String traits = metadata.property(TRAITS, null);
+        return traits == null ? TableTraits.NONE : JSON.readValue(traits, TableTraits.class);
     }
 
     private FileList listOf(ManifestFile manifest, TableMetadata metadata, DiskFileIO io) {

@@ -2,16 +2,16 @@ package hypercube.store.table;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.files.JsonMappers;
 import hypercube.store.disk.FileChecksum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.iceberg.TableProperties;
 
 /**
  * Two properties in a snapshot's metadata file: the checksum of every other file that the snapshot needs, unless a {@link
@@ -21,19 +21,18 @@ final class SnapshotSeal {
     private static final String FILES = "hypercube.file-checksums";
     private static final String OWN = "hypercube.metadata-crc32c";
 
-    /** A property grows with the table's files. */
-    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(Integer.MAX_VALUE)
-                    .build())
-            .build());
+    private static final ObjectMapper JSON = JsonMappers.create();
 
     private SnapshotSeal() {}
 
-    /** The metadata with these checksums in place of any that it had. */
+    /**
+     * The metadata with these checksums in place of any that it had. It also forbids Iceberg's upkeep to delete files, which
+     * would take a snapshot for the only owner of its folder and its files.
+     */
     static byte[] add(String name, byte[] metadata, Map<String, FileChecksum> files) throws IOException {
         JsonNode tree = JSON.readTree(metadata);
         var properties = tree.withObjectProperty("properties");
+        properties.put(TableProperties.GC_ENABLED, "false");
         properties.put(FILES, JSON.writeValueAsString(new TreeMap<>(files))).put(OWN, "");
         properties.put(OWN, checksum(name, new String(JSON.writeValueAsBytes(tree), ISO_8859_1)));
         byte[] sealed = JSON.writeValueAsBytes(tree);

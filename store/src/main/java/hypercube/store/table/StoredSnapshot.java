@@ -10,12 +10,14 @@ import java.util.Map;
  * A snapshot's metadata as it is on the disk.
  *
  * @param name that of its metadata file, whose bytes are {@code json}
+ * @param isGuarded whether it forbids Iceberg's upkeep to delete files
  * @param avroFiles the checksums of its lists, and of the list of those
  */
 record StoredSnapshot(
         String name,
         byte[] json,
         boolean isSealed,
+        boolean isGuarded,
         Map<String, FileChecksum> avroFiles,
         List<FileList> lists,
         SnapshotContents contents) {
