@@ -25,7 +25,11 @@ final class BackupCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) {
-        BackupRequest.Copied copied = new BackupRequest(out, version).backUp(gateways);
-        console.receipt(copied, "Backed up %s. The backup is in %s.".formatted(copied.text(), out));
+        var request = new BackupRequest(out, version);
+        BackupRequest.Copied copied = request.backUp(gateways);
+        console.receipt(
+                copied,
+                "Backed up %s. The backup is in %s.\nIt leaves out %s."
+                        .formatted(copied.text(), out, request.leftOut()));
     }
 }

@@ -21,7 +21,11 @@ final class RestoreCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) {
-        BackupRequest.Copied copied = new BackupRequest(backup, version).restore(gateways);
-        console.receipt(copied, "Restored %s.".formatted(copied.text()));
+        var request = new BackupRequest(backup, version);
+        BackupRequest.Copied copied = request.restore(gateways);
+        console.receipt(
+                copied,
+                "Restored %s.\nThis leaves out %s. Later versions are gone with their keys, and their numbers will be used again."
+                        .formatted(copied.text(), request.leftOut()));
     }
 }

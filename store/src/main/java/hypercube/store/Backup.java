@@ -8,6 +8,7 @@ import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadTransaction;
@@ -23,13 +24,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.Path;
 
 /** A folder with a copy of a store, in the store's own layout, and a file that says how far its versions go. */
 public record Backup(Path folder, Configuration hadoop) {
+    /** It has the latest version's number. If there are named nights, a second line says how many. */
     private static final String MARK = "backup";
+
+    private static final String HOW_TO_EMPTY =
+            "To replace a damaged store, first move its folders versions, expired, data and named-nights away.";
 
     public static Backup at(String location, Configuration hadoop) {
         return new Backup(LocationParser.store(location), hadoop);
@@ -66,7 +72,10 @@ public record Backup(Path folder, Configuration hadoop) {
             inventory.copy(source, parent, name -> draft + "/" + name);
             NightArchives.write(inventory.nights(), source, parent, draft);
             inventory.markAbsent(parent, draft + "/" + VersionHistory.EXPIRED);
-            parent.write(draft + "/" + MARK, Long.toString(inventory.latest()).getBytes(US_ASCII));
+            String nights = inventory.nights().isEmpty()
+                    ? ""
+                    : "\n" + inventory.nights().size();
+            parent.write(draft + "/" + MARK, (inventory.latest() + nights).getBytes(US_ASCII));
             parent.sync(draft);
             if (!drafts.isIntact(draft)) {
                 throw new IOException("a later backup has removed its unfinished copy");
@@ -98,28 +107,38 @@ public record Backup(Path folder, Configuration hadoop) {
 
     /**
      * Fills an empty store. The files are copied into a draft and then moved, so that an attempt which was given up on
-     * overwrites nothing. All of the versions appear at once, when their folder is moved last.
+     * overwrites nothing. All of the versions appear at once, when their folder is moved last. If the backup has named
+     * nights, the store then has exactly those.
      */
     Inventory restoreInto(VersionPublisher store, Optional<Long> version) throws IOException {
         StoreDisk source = disk(folder);
         var history = new VersionHistory(source);
         Inventory inventory = reading(() -> inventory(source, history, version));
         StoreDisk target = store.disk();
+        List<String> nights = version.isPresent() ? List.of() : reading(() -> nightsIn(source));
         boolean isRestored = false;
         if (store.history().latestByListing() == 0) {
+            for (String night : nights.isEmpty() ? nights : NightListing.foldersIn(target)) {
+                if (!nights.contains(night) || !NightArchives.isCopy(night, source, target)) {
+                    throw otherNight(night);
+                }
+            }
             try (LoadTransaction transaction = store.begin()) {
                 String draft = transaction.makeDraftFolder();
                 reading(() -> {
                     inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
+                    NightArchives.unpack(nights, source, target, draft);
                     return null;
                 });
-                List<String> nights =
-                        version.isPresent() ? List.of() : reading(() -> NightArchives.unpack(source, target, draft));
                 target.makeFolder(VersionHistory.EXPIRED);
                 target.touch(VersionHistory.RESTORING);
                 target.sync(VersionHistory.EXPIRED);
                 moveData(target, draft);
-                NightArchives.moveIn(nights, target, draft);
+                for (String night : nights) {
+                    if (!NightArchives.moveIn(night, target, draft) && !NightArchives.isCopy(night, source, target)) {
+                        throw otherNight(night);
+                    }
+                }
                 isRestored = publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
             }
         }
@@ -129,13 +148,43 @@ public record Backup(Path folder, Configuration hadoop) {
         if (!isRestored
                 && (store.history().latest() != inventory.latest()
                         || !store.disk().exists(VersionHistory.manifestOf(inventory.latest()))
-                        || !inventory.isHeldBy(target, store.history()))) {
+                        || !inventory.isHeldBy(target, store.history())
+                        || !areHeld(nights, source, target))) {
             throw new CodedException(
                     ErrorCode.OUTPUT_EXISTS,
-                    "The store has versions already, and a backup is restored only into an empty one. To go back within a store, use rollback."
-                            + " To replace a damaged store, first move its folders versions, expired and data away.");
+                    "The store has versions already, and a backup is restored only into an empty one. To go back within a store, use rollback. "
+                            + HOW_TO_EMPTY);
         }
         return inventory;
+    }
+
+    /** The mark of an earlier build does not count the nights. */
+    private static List<String> nightsIn(StoreDisk backup) throws IOException {
+        List<String> nights = NightArchives.verifiedIn(backup);
+        String counted = StringUtils.substringAfter(new String(backup.read(MARK), US_ASCII), '\n');
+        if (!counted.isEmpty() && !counted.equals(Integer.toString(nights.size()))) {
+            throw new CodedException(
+                    ErrorCode.CORRUPT_STORE,
+                    "It has %d of the %s named nights that were backed up.".formatted(nights.size(), counted));
+        }
+        return nights;
+    }
+
+    private static boolean areHeld(List<String> nights, StoreDisk backup, StoreDisk store) throws IOException {
+        return nights.isEmpty()
+                || Set.copyOf(nights).equals(Set.copyOf(NightListing.foldersIn(store)))
+                        && !ParallelIo.map(
+                                        nights,
+                                        NightArchives.NIGHTS_AT_ONCE,
+                                        night -> NightArchives.isCopy(night, backup, store))
+                                .contains(false);
+    }
+
+    private static CodedException otherNight(String night) {
+        return new CodedException(
+                ErrorCode.OUTPUT_EXISTS,
+                "The store has the night %s, which the backup lacks or has with other files, and a backup is restored only into an empty store. %s"
+                        .formatted(night, HOW_TO_EMPTY));
     }
 
     /** A file that is there already is whole, and comes from an earlier attempt. */
@@ -189,7 +238,8 @@ public record Backup(Path folder, Configuration hadoop) {
     private Inventory inventory(StoreDisk source, VersionHistory history, Optional<Long> version) throws IOException {
         if (!LocationParser.fileSystemOf(folder, hadoop).exists(source.path(MARK))) {
             throw new CodedException(ErrorCode.FILE_NOT_FOUND, folder + " is not a folder that `backup` has written.");
-        } else if (!new String(source.read(MARK), US_ASCII).equals(Long.toString(history.latest()))) {
+        } else if (!StringUtils.substringBefore(new String(source.read(MARK), US_ASCII), '\n')
+                .equals(Long.toString(history.latest()))) {
             throw new CodedException(ErrorCode.CORRUPT_STORE, "Its versions are not those that were backed up.");
         }
         List<LoadVersion> versions =

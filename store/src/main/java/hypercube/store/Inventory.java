@@ -8,12 +8,14 @@ import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -33,28 +35,35 @@ import org.apache.hadoop.fs.ChecksumException;
  *
  * @param absent the versions that are copied without their files, and so have expired in the copy
  * @param files each with the checksum that its copy must have
- * @param nights by the folder of each named night, the files in it
+ * @param nights by the folder of each named night, what it held when the backup began
  */
 public record Inventory(
-        long latest, List<Long> absent, SortedMap<String, FileChecksum> files, SortedMap<String, List<String>> nights) {
+        long latest, List<Long> absent, SortedMap<String, FileChecksum> files, SortedMap<String, NightListing> nights) {
     private static final Pattern NAME = Pattern.compile("versions/[0-9]+|data/[\\w-]+/[\\w-][\\w.-]*");
     private static final int FILES_AT_ONCE = 8;
 
     public Inventory {
         files.keySet().forEach(Inventory::requireStoredFile);
-        nights.forEach((night, names) -> names.forEach(name -> requireStoredFile(night + "/" + name)));
+        nights.forEach((night, listing) -> listing.names().forEach(name -> requireStoredFile(night + "/" + name)));
     }
 
     /** @param versions oldest first; nothing may expire them meanwhile */
     static Inventory of(List<LoadVersion> versions, VersionHistory history, SnapshotMetadata snapshots)
             throws IOException {
         SortedMap<String, FileChecksum> files = new TreeMap<>();
-        snapshots.addChecksumsForCopy(
-                versions.stream()
-                        .flatMap(version -> version.tables().values().stream())
-                        .distinct()
-                        .toList(),
-                files);
+        var collector = snapshots.checksumCollector(files);
+        Set<Snapshot> seen = new HashSet<>();
+        for (LoadVersion version : versions) {
+            for (var table : version.tables().entrySet()) {
+                try {
+                    if (seen.add(table.getValue())) {
+                        collector.accept(table.getValue());
+                    }
+                } catch (CodedException damage) {
+                    throw unreadable(table.getKey(), version, damage, "nothing was copied");
+                }
+            }
+        }
         long latest = versions.get(versions.size() - 1).number();
         Set<Long> present = versions.stream().map(LoadVersion::number).collect(Collectors.toSet());
         List<Long> absent = new ArrayList<>();
@@ -67,8 +76,21 @@ public record Inventory(
         return new Inventory(latest, absent, files, new TreeMap<>());
     }
 
-    Inventory withNightsOf(StoreDisk store) throws IOException {
-        return new Inventory(latest, absent, files, NightArchives.list(store));
+    /** Names the table whose snapshot is damaged, and the ways out. */
+    static CodedException unreadable(String table, LoadVersion version, Exception damage, String consequence) {
+        return new CodedException(
+                ErrorCode.CORRUPT_STORE,
+                "%s cannot be read in version %d, so %s. Put its file back, or drop it and expire the versions that have it. %s"
+                        .formatted(
+                                table,
+                                version.number(),
+                                consequence,
+                                damage instanceof CodedException coded ? coded.reason() : damage.getMessage()),
+                damage);
+    }
+
+    Inventory with(SortedMap<String, NightListing> listed) {
+        return new Inventory(latest, absent, files, listed);
     }
 
     public static String requireStoredFile(String name) {

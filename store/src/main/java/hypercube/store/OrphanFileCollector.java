@@ -1,7 +1,6 @@
 package hypercube.store;
 
 import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadTransaction;
@@ -14,15 +13,33 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.commons.io.FilenameUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deletes the files that no version needs. It is safe beside loads, queries and other collectors. */
 record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins pins, SnapshotMetadata snapshots) {
-    /** Returns how many files it deleted. */
+    private static final Logger LOG = LoggerFactory.getLogger(OrphanFileCollector.class);
+
+    /** A snapshot that cannot be read, in the first version that was seen to have it. */
+    private record Damage(String table, LoadVersion version, Exception cause) {
+        boolean hasRowsIn(LoadVersion latest) {
+            Snapshot snapshot = version.tables().get(table);
+            return snapshot.rows() > 0 && snapshot.equals(latest.tables().get(table));
+        }
+    }
+
+    /**
+     * Returns how many files it deleted. A damaged snapshot may yet be put back, so every file that it may need stays. If it
+     * has rows of the latest version, that is reported as CORRUPT_STORE once the other files are deleted.
+     */
     long collect() throws IOException {
         // The order is the proof. A load whose folder is listed and whose transaction is then closed has published
         // already, or never will. Any later version is made of the files of the latest one seen here, of loads left
@@ -33,18 +50,29 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         if (disk.exists(VersionHistory.RESTORING) && history.latest() == 0) {
             return 0;
         }
-        NavigableSet<String> needed = neededFiles();
+        List<Damage> damaged = new ArrayList<>();
+        NavigableSet<String> needed = neededFiles(damaged);
+        Set<String> spared = foldersOf(damaged);
 
         long deleted = 0;
         for (StoreDisk.Entry load : loads) {
-            if (!open.contains(load.name())) {
-                deleted += sweep(LoadTransaction.DATA + "/" + load.name(), needed);
+            String folder = LoadTransaction.DATA + "/" + load.name();
+            if (!open.contains(load.name()) && !spared.contains(folder)) {
+                deleted += sweep(folder, needed);
             }
+        }
+        for (Damage damage : damaged) {
+            CodedException report = Inventory.unreadable(
+                    damage.table, damage.version, damage.cause, "its files were kept, and only others were deleted");
+            if (damage.hasRowsIn(history.latestVersion().orElseThrow())) {
+                throw report;
+            }
+            LOG.warn(report.reason());
         }
         return deleted;
     }
 
-    private NavigableSet<String> neededFiles() throws IOException {
+    private NavigableSet<String> neededFiles(List<Damage> damaged) throws IOException {
         var finder = snapshots.fileFinder();
         Set<Snapshot> seen = new HashSet<>();
         NavigableSet<String> files = new TreeSet<>();
@@ -52,25 +80,43 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         versions.addAll(pins.held());
         while (!versions.isEmpty()) {
             LoadVersion version = versions.remove();
-            try {
-                for (Snapshot snapshot : version.tables().values()) {
-                    if (!seen.contains(snapshot)) {
-                        files.addAll(finder.apply(snapshot));
-                        seen.add(snapshot);
+            for (var table : version.tables().entrySet()) {
+                if (seen.contains(table.getValue())) {
+                    continue;
+                }
+                try {
+                    files.addAll(finder.apply(table.getValue()));
+                } catch (FileNotFoundException | CodedException unreadable) {
+                    if (unreadable instanceof FileNotFoundException
+                            && !readableOrBorrowed().contains(version)) {
+                        // A rival has expired and collected it. Its files may live on in versions that are newer than
+                        // any seen.
+                        versions.addAll(readableOrBorrowed());
+                        break;
                     }
+                    damaged.add(new Damage(table.getKey(), version, unreadable));
                 }
-            } catch (FileNotFoundException missing) {
-                if (readableOrBorrowed().contains(version)) {
-                    throw new CodedException(
-                            ErrorCode.CORRUPT_STORE,
-                            "Version %d has lost a file: %s".formatted(version.number(), missing.getMessage()),
-                            missing);
-                }
-                // A rival has expired and collected it. Its files may live on in versions that are newer than any seen.
-                versions.addAll(readableOrBorrowed());
+                seen.add(table.getValue());
             }
         }
         return files;
+    }
+
+    /** A table's file lies beside the snapshot that first had it, and so in the folder of some snapshot of that name. */
+    private Set<String> foldersOf(List<Damage> damaged) throws IOException {
+        Map<String, Long> newest = new HashMap<>();
+        damaged.forEach(damage -> newest.merge(damage.table, damage.version.number(), Math::max));
+        Set<String> folders = new HashSet<>();
+        for (long number = newest.values().stream().reduce(0L, Math::max); number > 0; number--) {
+            Map<String, Snapshot> tables = history.manifest(number).tables();
+            for (String table : newest.keySet()) {
+                if (number <= newest.get(table) && tables.containsKey(table)) {
+                    folders.add(FilenameUtils.getPathNoEndSeparator(
+                            tables.get(table).metadata()));
+                }
+            }
+        }
+        return folders;
     }
 
     /** A rollback to a version that the first list lacks began before it, and so is in the second or has reached the third. */

@@ -36,22 +36,21 @@ final class ResultsImporter {
         try (LoadTransaction transaction = store.begin()) {
             String draft = transaction.makeDraftFolder() + "/";
             for (Path file : files) {
-                String folder = draft + placeOf(file).getParent();
+                String folder = draft + placeOf(file, target).getParent();
                 target.makeFolder(folder);
-                try (OutputStream out = target.create(draft + placeOf(file))) {
+                try (OutputStream out = target.create(draft + placeOf(file, target))) {
                     Files.copy(source.resolve(file), out);
                 }
                 target.sync(folder);
             }
             for (Path file : files) {
-                moveIn(target, draft, placeOf(file));
+                moveIn(target, draft, placeOf(file, target));
             }
         }
     }
 
-    /** HDFS allows no colon in a name. */
-    private static Path placeOf(Path file) {
-        return Path.of(file.toString().replace(":", "%3A"));
+    private static Path placeOf(Path file, StoreDisk target) {
+        return Path.of(target.storable(file.toString()));
     }
 
     /** Moves the outermost of a file's folders that the store lacks, or else the file. */

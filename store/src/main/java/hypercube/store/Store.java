@@ -14,6 +14,7 @@ import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
+import hypercube.store.version.TableLifetimes;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
@@ -27,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +60,7 @@ public final class Store {
     private final Leases leases;
     private final VersionPins pins;
     private final WriterFence fence;
+    private final TableLifetimes lifetimes;
 
     /** These need Iceberg's classes. A site's own Spark may lack them, and then only asks whether the store is empty. */
     private final Supplier<SnapshotMetadata> snapshots;
@@ -70,6 +74,7 @@ public final class Store {
         this.leases = new Leases(disk, leaseTerm);
         this.pins = new VersionPins(history, leases);
         this.fence = new WriterFence(disk);
+        this.lifetimes = new TableLifetimes(history);
         this.snapshots = Suppliers.memoize(() -> new SnapshotMetadata(disk, history));
         this.publisher =
                 Suppliers.memoize(() -> new VersionPublisher(disk, history, leases, pins, snapshots.get(), fence));
@@ -147,8 +152,10 @@ public final class Store {
         }
         try {
             backup.requireFree();
+            var nights = nightsFor(version);
             return whilePinned(version, versions -> {
-                Inventory inventory = inventoryOf(versions, version);
+                Inventory inventory =
+                        Inventory.of(versions, history, snapshots.get()).with(nights);
                 backup.write(inventory, this::open, requestId);
                 return inventory;
             });
@@ -159,9 +166,10 @@ public final class Store {
 
     /** For a backup that another process writes: lists its files, and keeps them as {@link #keep} does. */
     public Inventory listForBackup(Optional<Long> version, String name, Duration length) {
+        var nights = nightsFor(version);
         return whilePinned(version, versions -> {
             versions.forEach(kept -> keep(kept.number(), name, length));
-            return inventoryOf(versions, version);
+            return Inventory.of(versions, history, snapshots.get()).with(nights);
         });
     }
 
@@ -245,6 +253,11 @@ public final class Store {
         return onDisk(history::latestVersion);
     }
 
+    /** Whether a table of the one version has not been dropped up to the other. */
+    public boolean hasLasted(String table, LoadVersion from, LoadVersion to) {
+        return onDisk(() -> lifetimes.hasLasted(table, from, to));
+    }
+
     public VersionPin pin(long version) {
         return onDisk(() -> pins.pin(version));
     }
@@ -314,10 +327,12 @@ public final class Store {
         }
     }
 
-    /** A copy of one chosen version has no nights. */
-    private Inventory inventoryOf(List<LoadVersion> versions, Optional<Long> chosen) throws IOException {
-        Inventory tables = Inventory.of(versions, history, snapshots.get());
-        return chosen.isPresent() ? tables : tables.withNightsOf(disk);
+    /**
+     * They are listed just before the versions are pinned, so that no night has read a version beyond the backup's latest. A
+     * copy of one chosen version has none.
+     */
+    private SortedMap<String, NightListing> nightsFor(Optional<Long> chosen) {
+        return chosen.isPresent() ? new TreeMap<>() : onDisk(() -> NightListing.allIn(disk));
     }
 
     private <T> T whilePinned(Optional<Long> version, IOFunction<List<LoadVersion>, T> action) {

@@ -64,9 +64,22 @@ public final class TableDraft {
         return name;
     }
 
-    /** The table as the statement finds it. Empty if there is none. */
+    /** The table as the statement finds it. Empty if there is none. It fails if the table {@link #isUnreadable}. */
     public Optional<SnapshotContents> found() {
-        return found;
+        try {
+            return isUnreadable() ? Optional.of(publisher.snapshots().read(base.get())) : found;
+        } catch (IOException failure) {
+            throw publisher.disk().unavailable(failure);
+        }
+    }
+
+    public boolean exists() {
+        return base.isPresent();
+    }
+
+    /** Whether the table's snapshot is damaged. It can then only be dropped or replaced, whatever its kind was. */
+    public boolean isUnreadable() {
+        return exists() && found.isEmpty();
     }
 
     /** Whether an earlier run of the statement has dealt with this file. */
@@ -105,7 +118,7 @@ public final class TableDraft {
 
     /** Makes the table, view or function anew. It stays shared if it was. */
     public void create(StructType schema, TableTraits traits) {
-        boolean shared = found.map(old -> old.traits().shared()).orElse(false);
+        boolean shared = base.map(Snapshot::sharedWithAll).orElse(false);
         replace(Optional.of(new SnapshotContents(schema, List.of(), traits.sharing(shared))));
     }
 
@@ -114,11 +127,11 @@ public final class TableDraft {
     }
 
     public void truncate() {
-        create(replacement.or(() -> found).orElseThrow().schema(), TableTraits.NONE);
+        create(replacement.or(this::found).orElseThrow().schema(), TableTraits.NONE);
     }
 
     public void share(boolean shared) {
-        replace(found.map(table -> table.with(table.traits().sharing(shared))));
+        replace(found().map(table -> table.with(table.traits().sharing(shared))));
     }
 
     public void insert(List<SnapshotContents.File> files) {
@@ -164,6 +177,10 @@ public final class TableDraft {
     /** False if the table has changed in a way that the statement must be run again for. */
     boolean applyTo(Map<String, Snapshot> tables, long number) throws IOException {
         Optional<SnapshotContents> before = contentsIn(tables);
+        if (before.isEmpty() && snapshotIn(tables).isPresent() && effect != Effect.REPLACE) {
+            // Only a replacement needs nothing of a damaged table. This reports the damage.
+            before = Optional.of(publisher.snapshots().read(snapshotIn(tables).get()));
+        }
         boolean isBlindInsert = effect == Effect.INSERT && !tablesRead.contains(name.toString());
         if (!snapshotIn(tables).equals(base)
                 && !((isBlindInsert || compaction.isPresent()) && hasSameColumns(before))) {
@@ -175,7 +192,8 @@ public final class TableDraft {
         if (after.isEmpty()) {
             tables.remove(name.toString());
         } else if (!after.equals(before)) {
-            tables.put(name.toString(), publisher.write(transaction, after.get(), snapshotIn(tables), number));
+            Optional<Snapshot> predecessor = before.flatMap(readable -> snapshotIn(tables));
+            tables.put(name.toString(), publisher.write(transaction, after.get(), predecessor, number));
             requireWithinAllowance(tables);
         }
         summary = Optional.of(TableChangeSummary.of(name, before, after));
@@ -205,9 +223,7 @@ public final class TableDraft {
 
     private Optional<SnapshotContents> contentsIn(Map<String, Snapshot> tables) throws IOException {
         Optional<Snapshot> snapshot = snapshotIn(tables);
-        return snapshot.isEmpty()
-                ? Optional.empty()
-                : Optional.of(publisher.snapshots().read(snapshot.get()));
+        return snapshot.isEmpty() ? Optional.empty() : publisher.snapshots().readUnlessDamaged(snapshot.get());
     }
 
     private void requireWithinAllowance(Map<String, Snapshot> tables) throws IOException {
@@ -216,7 +232,11 @@ public final class TableDraft {
         for (var table : tables.entrySet()) {
             if (name.owner().isPresent()
                     && TableName.parse(table.getKey()).owner().equals(name.owner())) {
-                bytes += publisher.snapshots().read(table.getValue()).bytes();
+                bytes += publisher
+                        .snapshots()
+                        .readUnlessDamaged(table.getValue())
+                        .map(own -> own.bytes() + own.traits().characters())
+                        .orElse(0L);
                 names++;
             }
         }

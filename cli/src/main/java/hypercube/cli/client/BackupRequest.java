@@ -37,6 +37,12 @@ public record BackupRequest(String folder, Optional<Long> version) {
         }
     }
 
+    /** What an operator must copy by other means. */
+    public String leftOut() {
+        return (version.isPresent() ? "named nights, " : "")
+                + "a secure cluster's users, and the results that were published with --out";
+    }
+
     public Copied backUp(FailoverSession gateways) {
         if (LocationParser.isUrl(folder)) {
             return backUpAtGateway(folder, gateways);
@@ -89,7 +95,9 @@ public record BackupRequest(String folder, Optional<Long> version) {
             var begun = new AtomicInteger();
             int files = inventory.files().size();
             int all = files
-                    + inventory.nights().values().stream().mapToInt(List::size).sum();
+                    + inventory.nights().values().stream()
+                            .mapToInt(night -> night.files().size())
+                            .sum();
             backup.write(
                     inventory,
                     name -> {

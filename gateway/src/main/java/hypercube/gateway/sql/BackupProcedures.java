@@ -99,10 +99,8 @@ final class BackupProcedures {
     private static ProcedureResult read(ProcedureCall call) throws IOException {
         try (InputStream in = store(call).open(call.text("name"))) {
             in.skipNBytes(call.number("offset", 0, 0, Long.MAX_VALUE));
-            // A night replaces its log and its page, so two chunks of those might come from different texts.
-            int most = call.text("name").matches(".*/night\\.(json|html)") ? Integer.MAX_VALUE : CHUNK_BYTES;
-            byte[] bytes = in.readNBytes(most);
-            return ProcedureResult.row("bytes BINARY, is_last BOOLEAN", bytes, bytes.length < most);
+            byte[] bytes = in.readNBytes(CHUNK_BYTES);
+            return ProcedureResult.row("bytes BINARY, is_last BOOLEAN", bytes, bytes.length < CHUNK_BYTES);
         }
     }
 

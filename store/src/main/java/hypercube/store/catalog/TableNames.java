@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.Identifier;
 
@@ -14,10 +14,10 @@ import org.apache.spark.sql.connector.catalog.Identifier;
  * What names mean to one reader in one version. The default schema has the tables that are everybody's, and
  * each analyst has a schema of their own name, which others see only as far as it is shared.
  *
- * @param latest the tables of the latest version
+ * @param isStillShared whether the table that has a name in this version is shared in the latest
  * @param analyst empty for an operator, who sees everything
  */
-record TableNames(Supplier<Map<String, Snapshot>> latest, Map<String, Snapshot> tables, Optional<String> analyst) {
+record TableNames(Predicate<String> isStillShared, Map<String, Snapshot> tables, Optional<String> analyst) {
     static final String DEFAULT = TableName.DEFAULT_SCHEMA;
 
     /**
@@ -88,9 +88,6 @@ record TableNames(Supplier<Map<String, Snapshot>> latest, Map<String, Snapshot> 
     private boolean maySee(TableName name, Snapshot snapshot) {
         return name.owner().isEmpty()
                 || mayChange(name)
-                || snapshot.sharedWithAll()
-                        && Optional.ofNullable(latest.get().get(name.toString()))
-                                .map(Snapshot::sharedWithAll)
-                                .orElse(false);
+                || snapshot.sharedWithAll() && isStillShared.test(name.toString());
     }
 }

@@ -172,6 +172,15 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
                 .isPresent();
     }
 
+    /** Whether the name's snapshot is damaged. It is then listed as a table, since its kind is not known. */
+    public boolean isUnreadable(Identifier identifier) {
+        TableNames names = names(version());
+        return names.resolve(identifier)
+                .flatMap(names::find)
+                .filter(this::isDamaged)
+                .isPresent();
+    }
+
     /** Empty if there is no such function, and also if the reader may not know of it. */
     public Optional<StoredFunction> function(Identifier identifier) {
         Optional<StoredFunction> found = function(names(version()), identifier);
@@ -233,11 +242,25 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     }
 
     private TableNames names(Optional<LoadVersion> version) {
-        return new TableNames(Suppliers.memoize(() -> tablesOf(store.latest())), tablesOf(version), analyst());
+        Supplier<LoadVersion> latest = Suppliers.memoize(() -> store.latest().orElseThrow());
+        return new TableNames(
+                name -> isStillShared(name, version.orElseThrow(), latest.get()), tablesOf(version), analyst());
+    }
+
+    /** A table that has taken a dropped one's name is another table, and sharing it opens nothing of the first. */
+    private boolean isStillShared(String name, LoadVersion version, LoadVersion latest) {
+        Snapshot now = latest.tables().get(name);
+        return now != null
+                && now.sharedWithAll()
+                && (now.equals(version.tables().get(name)) || store.hasLasted(name, version, latest));
     }
 
     private static Map<String, Snapshot> tablesOf(Optional<LoadVersion> version) {
         return version.<Map<String, Snapshot>>map(LoadVersion::tables).orElse(Map.of());
+    }
+
+    private boolean isDamaged(Snapshot snapshot) {
+        return store.onDisk(() -> store.snapshots().readUnlessDamaged(snapshot)).isEmpty();
     }
 
     private TableTraits traitsOf(Snapshot snapshot) {
@@ -306,6 +329,12 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
     @Override
     public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
         return list(namespace, false);
+    }
+
+    /** Spark asks this before it replaces a table, which must not depend on reading the table. */
+    @Override
+    public boolean tableExists(Identifier identifier) {
+        return isUnreadable(identifier) || TableCatalog.super.tableExists(identifier);
     }
 
     @Override
@@ -390,8 +419,15 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
         TableNames names = names(version());
         return names.in(namespace).stream()
                 .map(name -> Identifier.of(namespace, name))
-                .filter(identifier -> function(names, identifier).isPresent() == functions)
+                .filter(identifier -> functions == isListedAsFunction(names, identifier))
                 .toArray(Identifier[]::new);
+    }
+
+    private boolean isListedAsFunction(TableNames names, Identifier identifier) {
+        Snapshot snapshot = names.resolve(identifier).flatMap(names::find).orElseThrow();
+        return snapshot.rows() == 0
+                && !isDamaged(snapshot)
+                && function(names, identifier).isPresent();
     }
 
     private Optional<StoredFunction> function(TableNames names, Identifier identifier) {

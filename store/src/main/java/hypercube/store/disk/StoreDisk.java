@@ -57,6 +57,11 @@ public interface StoreDisk {
         return new Path(root(), name);
     }
 
+    /** The name under which a file from another disk is kept here. HDFS allows no colon. */
+    default String storable(String name) {
+        return isHdfs() ? name.replace(":", "%3A") : name;
+    }
+
     /** When a file last changed, by the disk's own clock. Empty if it is missing. */
     Optional<Instant> modified(String name) throws IOException;
 

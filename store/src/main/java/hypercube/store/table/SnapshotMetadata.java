@@ -9,6 +9,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.files.JsonMappers;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
@@ -29,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.collections4.map.LRUMap;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.AppendFiles;
@@ -49,7 +53,7 @@ import org.slf4j.LoggerFactory;
  * its predecessor, just as it shares data files, so any version can expire without the others noticing.
  */
 public final class SnapshotMetadata {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMappers.create();
     private static final int CACHED_SNAPSHOTS = 256;
     private static final int CACHED_FOLDERS = 4096;
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotMetadata.class);
@@ -120,13 +124,27 @@ public final class SnapshotMetadata {
         }
         Snapshot snapshot = Snapshot.in(folder, table.rows(), table.traits().shared());
         byte[] json = TableMetadataParser.toJson(head.current()).getBytes(UTF_8);
-        disk.write(snapshot.metadata(), SnapshotSeal.add(snapshot.metadata(), json, io.seen()));
+        byte[] sealed = SnapshotSeal.add(snapshot.metadata(), json, io.seen());
+        SnapshotReader.requireReadable(sealed, table);
+        disk.write(snapshot.metadata(), sealed);
         contents.put(snapshot, new Listed(table, own));
         return snapshot;
     }
 
     public SnapshotContents read(Snapshot snapshot) throws IOException {
         return listed(snapshot).contents();
+    }
+
+    /** Empty if the snapshot is damaged, for work that one such snapshot must not stop. */
+    public Optional<SnapshotContents> readUnlessDamaged(Snapshot snapshot) throws IOException {
+        try {
+            return Optional.of(read(snapshot));
+        } catch (CodedException failure) {
+            if (failure.code() != ErrorCode.CORRUPT_STORE) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
     }
 
     private Listed listed(Snapshot snapshot) throws IOException {
@@ -169,11 +187,11 @@ public final class SnapshotMetadata {
         return snapshot -> reader.read(snapshot).checksums().keySet();
     }
 
-    /** Adds the same files, each with the checksum that a copy of it must have. */
-    public void addChecksumsForCopy(List<Snapshot> snapshots, Map<String, FileChecksum> files) throws IOException {
+    /** Gives an action that adds the same files of a snapshot, each with the checksum that a copy of it must have. */
+    public IOConsumer<Snapshot> checksumCollector(Map<String, FileChecksum> files) {
         var reader = new SnapshotReader(disk);
-        try {
-            for (Snapshot snapshot : snapshots) {
+        return snapshot -> {
+            try {
                 StoredSnapshot stored = reader.read(snapshot);
                 files.putAll(Maps.filterValues(stored.checksums(), FileChecksum::isKnown));
                 for (SnapshotContents.File file : stored.contents().files()) {
@@ -183,10 +201,10 @@ public final class SnapshotMetadata {
                                 verifier.establish(file, stored.contents().schema()));
                     }
                 }
+            } catch (FileNotFoundException missing) {
+                throw SnapshotReader.damaged(missing);
             }
-        } catch (FileNotFoundException missing) {
-            throw SnapshotReader.damaged(missing);
-        }
+        };
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a snapshot records beside its columns and files. The components' names are part of the stored format.
@@ -43,6 +44,14 @@ public record TableTraits(
 
     public Kind kind() {
         return view != null ? Kind.VIEW : function != null ? Kind.FUNCTION : Kind.TABLE;
+    }
+
+    /** The length of a view's or a function's text. */
+    public long characters() {
+        Stream<String> texts = function == null
+                ? Stream.ofNullable(view)
+                : Stream.of(function.parameters(), function.returns(), function.body(), function.comment());
+        return texts.mapToLong(String::length).sum();
     }
 
     public TableTraits sharing(boolean isShared) {
