@@ -5,6 +5,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
 import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -123,6 +124,21 @@ class ImportsTest {
 
     private static List<String> without(Collection<String> all, Collection<String> others) {
         return all.stream().filter(line -> !others.contains(line)).toList();
+    }
+
+    /** A mapper with Jackson's default limits cannot read all that another has written. */
+    @Test
+    void everyJsonMapperHasTheSameLimits() {
+        Set<String> makers = new TreeSet<>();
+        for (JavaClass origin : Iterables.concat(ours, engine())) {
+            for (var call : origin.getCodeUnitAccessesFromSelf()) {
+                if (call.getTargetOwner().getSimpleName().matches("ObjectMapper|JsonMapper|JsonFactory(Builder)?")
+                        && call.getName().matches("<init>|builder")) {
+                    makers.add(origin.getSimpleName());
+                }
+            }
+        }
+        assertEquals(Set.of("JsonMappers", "IcebergMetadata"), makers);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package hypercube.gateway.night;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.result.KeptResult;
 import java.io.IOException;
@@ -49,6 +51,18 @@ public record NamedNight(String owner, String name, long begunEpochMillis, Path 
     /** Empty if the night never got as far as choosing its version. */
     public Optional<BatchSummary> log() throws IOException {
         return new ClusterNightFolder(place(), place(), false).log();
+    }
+
+    /** Like {@link #log}, but also empty if the log is damaged, for work that one such night must not stop. */
+    public Optional<BatchSummary> logUnlessDamaged() throws IOException {
+        try {
+            return log();
+        } catch (CodedException failure) {
+            if (failure.code() != ErrorCode.CORRUPT_FILE) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
     }
 
     /** As in its {@link NightSubmission}. */

@@ -23,7 +23,7 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
     private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
 
     public static boolean isRunning(NamedNight night, Instant now) throws IOException {
-        return isRunning(night.log(), now);
+        return isRunning(night.logUnlessDamaged(), now);
     }
 
     /** @param nights the latest first */
@@ -33,7 +33,7 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
         Map<String, BitSet> completeIn = new HashMap<>();
         int counted = 0;
         for (int place = 0; place < nights.size(); place++) {
-            Optional<BatchSummary> log = nights.get(place).log();
+            Optional<BatchSummary> log = nights.get(place).logUnlessDamaged();
             recent.set(place, counted < keepLast || isYoung(nights.get(place), now) || isRunning(log, now));
             for (BatchQueryRecord query : log.map(BatchSummary::queries).orElse(List.of())) {
                 completeIn

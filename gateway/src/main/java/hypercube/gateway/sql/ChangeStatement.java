@@ -77,7 +77,9 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     /** Carries the statement out on the draft of its table. */
     void applyTo(TableDraft draft, SparkSession session) {
         Kind kind = kind();
-        Optional<Kind> found = draft.found().map(own -> own.traits().kind());
+        Optional<Kind> found = draft.isUnreadable()
+                ? Optional.empty()
+                : draft.found().map(own -> own.traits().kind());
         if (found.filter(other -> other != kind).isPresent()) {
             throw mistake("%s is a %s, and this statement is for a %s.".formatted(draft.name(), found.get(), kind));
         } else if (plan instanceof CreateView view) {
@@ -88,6 +90,8 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
             if (mayDefine(draft, function.replace(), function.ignoreIfExists())) {
                 FunctionStatements.define(session, draft, function);
             }
+        } else if (plan instanceof DropTable && draft.isUnreadable()) {
+            draft.drop();
         } else if (plan instanceof DropView drop) {
             drop(draft, drop.ifExists());
         } else if (plan instanceof DropFunction drop) {
@@ -267,15 +271,15 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     }
 
     private boolean mayDefine(TableDraft draft, boolean replaces, boolean allowsExisting) {
-        if (draft.found().isPresent() && !replaces && !allowsExisting) {
+        if (draft.exists() && !replaces && !allowsExisting) {
             throw mistake("The %s %s exists already. Write CREATE OR REPLACE %s."
                     .formatted(kind(), draft.name(), kind().name()));
         }
-        return draft.found().isEmpty() || replaces;
+        return !draft.exists() || replaces;
     }
 
     private void drop(TableDraft draft, boolean ifExists) {
-        if (draft.found().isEmpty() && !ifExists) {
+        if (!draft.exists() && !ifExists) {
             throw mistake("There is no %s %s.".formatted(kind(), draft.name()));
         }
         draft.drop();

@@ -22,6 +22,7 @@ import org.apache.spark.sql.catalyst.plans.logical.ShowTablesExtended;
 import org.apache.spark.sql.catalyst.util.StringUtils;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.Identifier;
 
 /**
@@ -89,14 +90,15 @@ final class ExtendedTableListing {
 
     /** By the provider, dbt knows that it can replace a table in one statement, and need not drop it first. */
     private static String informationOn(VersionCatalog catalog, Identifier table) throws NoSuchTableException {
+        boolean isReadable = !catalog.isUnreadable(table);
         return "Catalog: %s\nNamespace: %s\nTable: %s\nType: %s\nSchema: %s\n"
                 .formatted(
                         VersionCatalog.NAME,
                         String.join(".", table.namespace()),
                         table.name(),
-                        catalog.isView(table) ? "VIEW" : "MANAGED\nProvider: iceberg",
+                        isReadable && catalog.isView(table) ? "VIEW" : "MANAGED\nProvider: iceberg",
                         CatalogV2Util.v2ColumnsToStructType(
-                                        catalog.loadTable(table).columns())
+                                        isReadable ? catalog.loadTable(table).columns() : new Column[0])
                                 .treeString());
     }
 }

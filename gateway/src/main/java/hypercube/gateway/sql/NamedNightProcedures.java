@@ -47,7 +47,7 @@ final class NamedNightProcedures {
                     NamedNightProcedures::expire),
             new Procedure(
                     "drop_night",
-                    "Expires one named night, and frees its name.",
+                    "Expires one named night, and frees its name. An operator names an analyst's as `OWNER/NAME`.",
                     ANALYST,
                     List.of(required("name", StringType), GRACE),
                     NamedNightProcedures::drop));
@@ -66,7 +66,16 @@ final class NamedNightProcedures {
     private static ProcedureResult list(ProcedureCall call) throws IOException {
         var rows = new ArrayList<Row>();
         for (NamedNight night : visibleTo(call)) {
-            Optional<BatchSummary> log = matches(call, "night", night.name()) ? night.log() : Optional.empty();
+            Optional<BatchSummary> log;
+            try {
+                log = matches(call, "night", night.name()) ? night.log() : Optional.empty();
+            } catch (CodedException failure) {
+                if (failure.code() != ErrorCode.CORRUPT_FILE) {
+                    throw failure;
+                }
+                rows.add(damaged(night));
+                continue;
+            }
             for (BatchQueryRecord query : log.map(BatchSummary::queries).orElse(List.of())) {
                 boolean mayRead = call.user().mayDoAnything()
                         || night.readerOf(query.name()).equals(call.user().name());
@@ -88,6 +97,19 @@ final class NamedNightProcedures {
                 rows);
     }
 
+    /** The one row of a night whose log cannot be read. Its queries are not known. */
+    private static Row damaged(NamedNight night) {
+        return RowFactory.create(
+                night.name(),
+                night.owner(),
+                Instant.ofEpochMilli(night.begunEpochMillis()),
+                null,
+                null,
+                "damaged",
+                null,
+                "Its %s cannot be read. Put that file back, or drop the night.".formatted(BatchSummary.FILE));
+    }
+
     private static ProcedureResult expire(ProcedureCall call) throws IOException {
         call.need("keep", Integer.class);
         var rule = new NightRetention(
@@ -103,8 +125,11 @@ final class NamedNightProcedures {
     }
 
     private static ProcedureResult drop(ProcedureCall call) throws IOException {
+        String[] name = call.text("name").split("/", 2);
+        String owner = name.length == 2 ? name[0] : ownerFor(call);
         NamedNight night = nightsOf(call)
-                .find(ownerFor(call), call.text("name"))
+                .find(owner, name[name.length - 1])
+                .filter(found -> call.user().mayDoAnything() || owner.equals(ownerFor(call)))
                 .orElseThrow(() -> call.bad("name", "is that of no night which you may drop"));
         if (NightRetention.isRunning(night, Instant.now())) {
             throw new CodedException(
