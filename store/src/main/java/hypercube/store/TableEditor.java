@@ -4,7 +4,9 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
+import hypercube.store.version.TableLifetimes;
 import hypercube.store.version.VersionPin;
 import java.io.IOException;
 import java.time.Duration;
@@ -88,11 +90,30 @@ record TableEditor(VersionPublisher publisher) {
             }
             return publisher
                     .publish(transaction, wanted.keySet(), conditions, (tables, next) -> {
+                        Map<String, Snapshot> back = new TreeMap<>();
+                        for (String name : wanted.keySet()) {
+                            back.put(name, withPresentSharing(name, old.version(), transaction, next));
+                        }
                         tables.keySet().removeIf(goesBack);
-                        tables.putAll(wanted);
+                        tables.putAll(back);
                         return true;
                     })
                     .orElseThrow();
         }
+    }
+
+    /** A rollback brings back rows, but no rights. A table that has been dropped since comes back private. */
+    private Snapshot withPresentSharing(String name, LoadVersion old, LoadTransaction transaction, long next)
+            throws IOException {
+        LoadVersion latest = publisher.history().manifest(next - 1);
+        boolean isShared = latest.tables().containsKey(name)
+                && latest.tables().get(name).sharedWithAll()
+                && new TableLifetimes(publisher.history()).hasLasted(name, old, latest);
+        Snapshot snapshot = old.tables().get(name);
+        if (snapshot.sharedWithAll() == isShared) {
+            return snapshot;
+        }
+        SnapshotContents table = publisher.snapshots().read(snapshot);
+        return publisher.write(transaction, table.with(table.traits().sharing(isShared)), Optional.of(snapshot), next);
     }
 }

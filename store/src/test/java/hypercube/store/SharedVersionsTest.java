@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.table.TableTraits;
 import hypercube.store.version.LoadVersion;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,11 +33,12 @@ class SharedVersionsTest {
         }
     };
 
+    private Fixture it;
     private Store store;
 
     @BeforeEach
     void shareAtTheSecondVersion(@TempDir Path folder) {
-        Fixture it = Fixture.in(folder);
+        it = Fixture.in(folder);
         store = it.store();
         var options =
                 new CaseInsensitiveStringMap(Map.of("root", it.disk().root().toString()));
@@ -72,6 +74,42 @@ class SharedVersionsTest {
         store.expire(new RetentionPolicy(2, Duration.ZERO));
         assertEquals(2, store.versions().get(0).number());
         assertEquals(List.of(6L, 7L), visible());
+    }
+
+    @Test
+    void aRollbackKeepsThePresentSharing() {
+        rollBackTo(1);
+        assertEquals(List.of(2L, 3L), visible());
+        change(draft -> draft.share(false));
+        rollBackTo(2);
+        assertEquals(List.of(), visible());
+    }
+
+    @Test
+    void aDroppedTableComesBackPrivateEvenInPlaceOfASharedNamesake() {
+        change(TableDraft::drop);
+        rollBackTo(2);
+        assertEquals(List.of(), visible());
+        change(TableDraft::drop);
+        change(CREATE);
+        change(draft -> draft.share(true));
+        rollBackTo(1);
+        assertEquals(List.of(), visible());
+    }
+
+    @Test
+    void theRowsOfSuchARollbackOutliveTheirVersions() throws IOException {
+        it.change(TABLE, "INSERT INTO ada.slip VALUES (7)");
+        change(draft -> draft.share(false));
+        change(TableDraft::truncate);
+        rollBackTo(3);
+        store.expire(new RetentionPolicy(1, Duration.ZERO));
+        it.assertTidy();
+        assertEquals(List.of("[7,3]"), it.rows("SELECT id, _version FROM ada.slip"));
+    }
+
+    private void rollBackTo(long version) {
+        store.rollBack(version, Optional.of(TableName.parse(TABLE)), PublishConditions.NONE);
     }
 
     private void change(Consumer<TableDraft> statement) {
