@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
@@ -115,32 +116,18 @@ public record Backup(Path folder, Configuration hadoop) {
         var history = new VersionHistory(source);
         Inventory inventory = reading(() -> inventory(source, history, version));
         StoreDisk target = store.disk();
-        List<String> nights = version.isPresent() ? List.of() : reading(() -> nightsIn(source));
-        boolean isRestored = false;
-        if (store.history().latestByListing() == 0) {
-            for (String night : nights.isEmpty() ? nights : NightListing.foldersIn(target)) {
-                if (!nights.contains(night) || !NightArchives.isCopy(night, source, target)) {
-                    throw otherNight(night);
-                }
-            }
-            try (LoadTransaction transaction = store.begin()) {
-                String draft = transaction.makeDraftFolder();
-                reading(() -> {
-                    inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
-                    NightArchives.unpack(nights, source, target, draft);
-                    return null;
-                });
+        List<String> nights;
+        boolean isRestored;
+        boolean isEmpty = store.history().latestByListing() == 0;
+        String claim = VersionHistory.RESTORING + "-" + UUID.randomUUID();
+        try (Closeable releasing = () -> target.delete(claim)) {
+            if (isEmpty) {
                 target.makeFolder(VersionHistory.EXPIRED);
-                target.touch(VersionHistory.RESTORING);
+                target.touch(claim);
                 target.sync(VersionHistory.EXPIRED);
-                moveData(target, draft);
-                for (String night : nights) {
-                    if (!NightArchives.moveIn(night, target, draft) && !NightArchives.isCopy(night, source, target)) {
-                        throw otherNight(night);
-                    }
-                }
-                isRestored = publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
             }
+            nights = version.isPresent() ? List.of() : reading(() -> nightsIn(source));
+            isRestored = isEmpty && fill(store, inventory, nights);
         }
         target.sync(".");
         target.delete(VersionHistory.RESTORING);
@@ -156,6 +143,39 @@ public record Backup(Path folder, Configuration hadoop) {
                             + HOW_TO_EMPTY);
         }
         return inventory;
+    }
+
+    /** False if a rival has published first. */
+    private boolean fill(VersionPublisher store, Inventory inventory, List<String> nights) throws IOException {
+        StoreDisk source = disk(folder);
+        StoreDisk target = store.disk();
+        for (String night : nights.isEmpty() ? nights : NightListing.foldersIn(target)) {
+            if (!nights.contains(night) || !NightArchives.isCopy(night, source, target)) {
+                throw otherNight(night);
+            }
+        }
+        // The draft of an attempt that was killed may hold the room that this one needs.
+        LoadTransaction.fenceDead(target, store.leases());
+        try (LoadTransaction transaction = store.begin()) {
+            String draft = transaction.makeDraftFolder();
+            reading(() -> {
+                inventory.copy(DiskChecksums.of(source)::open, target, name -> draft + "/" + name);
+                NightArchives.unpack(nights, source, target, draft);
+                return null;
+            });
+            if (store.history().latestByListing() > 0) {
+                return false;
+            }
+            target.touch(VersionHistory.RESTORING);
+            target.sync(VersionHistory.EXPIRED);
+            moveData(target, draft);
+            for (String night : nights) {
+                if (!NightArchives.moveIn(night, target, draft) && !NightArchives.isCopy(night, source, target)) {
+                    throw otherNight(night);
+                }
+            }
+            return publish(store, inventory, draft + "/" + VersionHistory.VERSIONS);
+        }
     }
 
     /** The mark of an earlier build does not count the nights. */

@@ -67,7 +67,7 @@ record VersionPublisher(
                 if (repeated.isPresent()) {
                     return repeated;
                 }
-                if (latest == 0 && disk.exists(VersionHistory.RESTORING) && history.latest() == 0) {
+                if (latest == 0 && history.isBeingRestored() && history.latest() == 0) {
                     throw new CodedException(
                             ErrorCode.STORAGE_UNAVAILABLE,
                             "A restore of this store has not finished. Wait for it, or run it again.");

@@ -4,8 +4,10 @@ import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.LoadSpec.Mode.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
 import java.io.File;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IOFunction;
@@ -106,6 +109,46 @@ class BackupTest {
             assertEquals(List.of(version), part.numbers());
             assertEquals(version, part.rows("FROM t").size());
         }
+    }
+
+    @Test
+    void aLoadCannotOvertakeARestoreThatIsCopying() {
+        it.store().backUp(Optional.empty(), backupAt("copy"));
+        Fixture empty = Fixture.at(folder.resolve("empty").toString(), folder);
+        var struck = new AtomicBoolean();
+        StoreDisk paused = Interrupted.disk(empty.disk(), (call, proceed) -> {
+            if (call.startsWith("create[") && !struck.getAndSet(true)) {
+                assertFails(ErrorCode.STORAGE_UNAVAILABLE, "has not finished", () -> load(empty.store(), 3));
+            }
+            return proceed.call();
+        });
+        new Store(paused, Duration.ofMinutes(5)).restore(backupAt("copy"), Optional.empty());
+        assertTrue(struck.get());
+        load(empty.store(), 3);
+        assertEquals(List.of("[1]", "[2]", "[3]"), empty.rows("FROM t"));
+    }
+
+    @Test
+    void aRestoreThatIsRefusedStopsNoLoad() throws IOException {
+        it.store().backUp(Optional.empty(), backupAt("copy"));
+        for (File rows : FileUtils.listFiles(folder.resolve("backups").toFile(), new String[] {"parquet"}, true)) {
+            Files.writeString(rows.toPath(), "damaged");
+        }
+        Fixture empty = Fixture.at(folder.resolve("empty").toString(), folder);
+        assertFails(ErrorCode.CORRUPT_FILE, "damaged", () -> empty.store().restore(backupAt("copy"), Optional.empty()));
+        load(empty.store(), 3);
+        assertEquals(List.of("[3]"), empty.rows("FROM t"));
+    }
+
+    @Test
+    void aRestoreRemovesWhatAKilledOneLeft() throws IOException {
+        it.store().backUp(Optional.empty(), backupAt("copy"));
+        Fixture empty = Fixture.at(folder.resolve("empty").toString(), folder);
+        empty.disk().touch("drafts/killed/files/data/load/rows.parquet");
+        empty.disk().touch("expired/restoring-killed");
+        empty.store().restore(backupAt("copy"), Optional.empty());
+        empty.assertTidy();
+        assertFalse(empty.disk().exists("expired/restoring-killed"));
     }
 
     @Test

@@ -186,6 +186,14 @@ public final class VersionHistory {
         return 0;
     }
 
+    /**
+     * Whether a restore is under way, or was killed. While it copies, each attempt has a mark of its own, whose name begins
+     * with {@value #RESTORING}. One that fails can so take its mark back without harm to a rival.
+     */
+    public boolean isBeingRestored() throws IOException {
+        return namesIn(EXPIRED).stream().anyMatch(name -> (EXPIRED + "/" + name).startsWith(RESTORING));
+    }
+
     /** Grows whenever a restore is noticed. It does not ask the disk. */
     public long restoresSeen() {
         return restores.get();
