@@ -32,7 +32,11 @@ private[spark] object AlternativeSeeks extends PredicateHelper {
     def read(test: Expression) = TableRead.of(table, columns, FlattenedJoins.conjuncts(test))
     def seekOf(test: Expression) = KeySeeks.of(read(test), copies)
     def byCopy(either: Expression) =
-      splitDisjunctivePredicates(either).groupBy(seekOf(_).map(_.copy)).toSeq.sortBy(_._1).map(_._2.reduce(Or))
+      splitDisjunctivePredicates(either)
+        .groupBy(seekOf(_).map(_.copy))
+        .toSeq
+        .sortBy(_._1)
+        .map(own => buildBalancedPredicate(own._2, Or))
     val conjuncts = FlattenedJoins.conjuncts(condition)
     val choices = conjuncts.filter(part => part.isInstanceOf[Or] && FlattenedJoins.cannotFail(part))
     val isPlain = choices.nonEmpty && condition.deterministic && !SubqueryExpression.hasSubquery(condition) &&

@@ -23,7 +23,7 @@ private object ScreensByKey extends PredicateHelper {
       val alternatives = if (ReadersGuards.canFail(condition)) Seq(condition) else alternativesIn(condition)
       val (ofLeft, others) = alternatives.partition(canEvaluate(_, left))
       val (ofRight, ofBoth) = others.partition(canEvaluate(_, right))
-      val paired = ofBoth.reduceOption(Or)
+      val paired = Option.when(ofBoth.nonEmpty)(any(ofBoth))
       val keys = new ImpliedKeys(left.output, right.output).in(paired).map(_.filter(ImpliedKeys.joinsSides)).distinct
       Option.when(keys.nonEmpty && keys.size <= MostReadings && keys.forall(_.nonEmpty)) {
         val keyed =
@@ -42,9 +42,12 @@ private object ScreensByKey extends PredicateHelper {
     case other => Seq(other)
   }
 
+  /** A chain of a long list would overflow the stack. */
+  private def any(tests: Seq[Expression]): Expression =
+    if (tests.isEmpty) FalseLiteral else buildBalancedPredicate(tests, Or)
+
   /** One row that decides all the alternatives which test only one side. */
   private def summary(right: LogicalPlan, ofLeft: Seq[Expression], ofRight: Seq[Expression]) = {
-    def any(tests: Seq[Expression]) = tests.reduceOption(Or).getOrElse(FalseLiteral)
     val counts = Seq(TrueLiteral, any(ofRight)).map(test => Alias(KeyChoice.countOf(test), "rows")())
     val exist = counts.map(count => GreaterThan(count.toAttribute, Literal(0L)))
     Aggregate(Nil, counts, right) -> Or(And(exist.head, any(ofLeft)), exist.last)
