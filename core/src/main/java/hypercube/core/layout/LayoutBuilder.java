@@ -15,6 +15,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
  * <p>Scanned rows are sent to the shards of a table's first copy, which sort and pack them. Those then send their rows on
  * to the shards of the other copies, to one copy at a time. A shard takes its blocks in the order of their origin, and not
  * of their arrival, so the result is the same whoever scanned which split.
+ *
+ * <p>Where there is no room for a whole copy's rows to wait for their shards, each copy is built in several <i>waves</i>. A
+ * wave reads all the rows, and sends only those for its part of every member's shards. The shards come out the same.
  *
  * <p>It can also take over the shards of an earlier generation, which stay where they are or are shipped whole. If some are
  * missing, every split is scanned again, but only the rows of those are sent.
@@ -76,6 +80,9 @@ public final class LayoutBuilder {
 
     private record Merge(CarriedTable earlier, int[] fileNumbers) {}
 
+    /** The building of some shards of one copy, which is one step in the exchange. */
+    private record Wave(int table, int copy, int number) {}
+
     /** By table. */
     private final Map<Integer, Merge> merges = new HashMap<>();
 
@@ -86,6 +93,7 @@ public final class LayoutBuilder {
     private final BitSet[] existing;
 
     private boolean isRepair;
+    private int waves = 1;
 
     /**
      * @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers
@@ -146,6 +154,12 @@ public final class LayoutBuilder {
      */
     public void merge(int table, CarriedTable earlier, int[] fileNumbers) {
         merges.put(table, new Merge(earlier, fileNumbers));
+    }
+
+    /** Builds all but the merged tables in so many waves. Every member must be told the same, before it builds. */
+    public LayoutBuilder inWaves(int count) {
+        waves = count;
+        return this;
     }
 
     /** If it fails on one member, the others wait until they are stopped or the exchange is closed. */
@@ -223,22 +237,50 @@ public final class LayoutBuilder {
         int[] splits = existing[table].cardinality() == spec.shards() ? new int[0] : host.splits(table);
         var built = CompletableFuture.<Void>completedFuture(null);
         for (int copy = 0; copy < shards[table].length; copy++) {
-            int next = copy;
-            List<ParcelBuffer> arrived = receive(table, copy);
-            built = built.thenCompose(before ->
-                            forEach(leaving.length, at -> ship(earlier.orElseThrow(), table, next, leaving[at])))
-                    .thenCompose(before -> forEach(next == 0 ? splits.length : 0, index -> scan(table, splits[index])))
-                    .thenCompose(sent -> exchange.finish(step(table, next)))
-                    .thenCompose(delivery -> buildCopy(table, next, arrived));
+            for (int number = 0; number < wavesOf(table); number++) {
+                var wave = new Wave(table, copy, number);
+                List<ParcelBuffer> arrived = receive(wave);
+                int[] due = IntStream.of(leaving)
+                        .filter(shard -> isIn(wave, assignment.place(shard)))
+                        .toArray();
+                built = built.thenCompose(
+                                before -> forEach(due.length, at -> ship(earlier.orElseThrow(), wave, due[at])))
+                        .thenCompose(before -> send(wave, splits))
+                        .thenCompose(sent -> exchange.finish(step(wave)))
+                        .thenCompose(delivery -> buildWave(wave, arrived));
+            }
         }
         return built;
     }
 
+    private int wavesOf(int table) {
+        return merges.containsKey(table) ? 1 : waves;
+    }
+
+    private boolean isIn(Wave wave, int place) {
+        return place % wavesOf(wave.table) == wave.number;
+    }
+
+    /** The rows of a later copy's first wave have been sent while the copy before it was built. */
+    private CompletableFuture<Void> send(Wave wave, int[] splits) {
+        if (wave.copy == 0) {
+            return forEach(splits.length, index -> scan(wave, splits[index]));
+        }
+        int places = wave.number == 0 ? 0 : shards[wave.table][0].length;
+        return forEach(places, place -> storage.use(() -> sendTwins(wave, place)));
+    }
+
+    private void sendTwins(Wave wave, int place) {
+        dealer(wave, assignment.shard(exchange.self(), place)).dealTwins(shards[wave.table][0][place], wave.copy);
+    }
+
     /**
-     * The largest shards go first, so that none of them is left for the end. Each then sends its place's rows for the next copy, which
-     * keeps the network busy while the others are built.
+     * The largest shards go first, so that none of them is left for the end. In a copy's last wave each place then sends its
+     * rows for the next copy, which keeps the network busy while the others are built.
      */
-    private CompletableFuture<Void> buildCopy(int table, int copy, List<ParcelBuffer> arrived) {
+    private CompletableFuture<Void> buildWave(Wave wave, List<ParcelBuffer> arrived) {
+        int table = wave.table;
+        int copy = wave.copy;
         List<Integer> places = IntStream.range(0, arrived.size())
                 .boxed()
                 .sorted(Comparator.comparingLong(
@@ -252,27 +294,26 @@ public final class LayoutBuilder {
                         mergeShard(table, copy, place, arrived.get(place));
                         return;
                     }
-                    if (shards[table][copy][place] == null) {
+                    if (shards[table][copy][place] == null && isIn(wave, place)) {
                         buildShard(table, copy, place, arrived.get(place));
                     }
-                    if (copy + 1 < shards[table].length) {
-                        dealer(table, copy + 1, assignment.shard(exchange.self(), place))
-                                .dealTwins(shards[table][0][place], copy + 1);
+                    if (copy + 1 < shards[table].length && wave.number + 1 == waves) {
+                        sendTwins(new Wave(table, copy + 1, 0), place);
                     }
                 }));
     }
 
-    /** By place. They fill from now on, since other members may be a copy ahead of this one. */
-    private List<ParcelBuffer> receive(int table, int copy) {
+    /** By place. They fill from now on, since other members may be a wave ahead of this one. */
+    private List<ParcelBuffer> receive(Wave wave) {
         var arrived = Stream.generate(() -> new ParcelBuffer(storage))
-                .limit(shards[table][copy].length)
+                .limit(shards[wave.table][wave.copy].length)
                 .toList();
-        exchange.divert(step(table, copy), part -> {
+        long rowBytes = rowBytes(spec.tables().get(wave.table).columns());
+        exchange.divert(step(wave), part -> {
             try {
                 var parcel = Parcel.open(part);
                 int place = assignment.place(parcel.shard());
-                long bytes = parcel.rows() * rowBytes(spec.tables().get(table).columns()) + parcel.moreBytes();
-                arrived.get(place).buildingBytes.addAndGet(bytes);
+                arrived.get(place).buildingBytes.addAndGet(parcel.rows() * rowBytes + parcel.moreBytes());
                 storage.use(() -> arrived.get(place).add(part));
             } catch (RuntimeException failure) {
                 stop(failure);
@@ -281,14 +322,15 @@ public final class LayoutBuilder {
         return arrived;
     }
 
-    private void ship(LocalLayout earlier, int table, int copy, int shard) {
+    private void ship(LocalLayout earlier, Wave wave, int shard) {
         int[] sequence = {0};
         earlier.reading(() -> {
-            ShardShipment.write(earlier.shard(table, copy, earlier.assignment().place(shard)), piece -> {
-                stopIfBroken();
-                exchange.post(
-                        assignment.owner(shard), step(table, copy), Parcel.carrying(shard, 0, sequence[0]++, piece));
-            });
+            ShardShipment.write(
+                    earlier.shard(wave.table, wave.copy, earlier.assignment().place(shard)), piece -> {
+                        stopIfBroken();
+                        exchange.post(
+                                assignment.owner(shard), step(wave), Parcel.carrying(shard, 0, sequence[0]++, piece));
+                    });
             return null;
         });
     }
@@ -302,17 +344,19 @@ public final class LayoutBuilder {
         return ShardShipment.read(List.of(inOrder));
     }
 
-    private void scan(int table, int split) {
-        ParcelDealer dealer = dealer(table, 0, split);
+    private void scan(Wave wave, int split) {
+        int table = wave.table;
+        ParcelDealer dealer = dealer(wave, split);
         var merger = new ChunkMerger(
                 spec.shards(), rows -> dealer.dealScanned(spec.tables().get(table), rows, host.keys(table, 0, rows)));
         host.scan(table, split, merger.andThen(rows -> stopIfBroken()));
         merger.flush();
     }
 
-    private ParcelDealer dealer(int table, int copy, int origin) {
-        PeerExchange.Step step = step(table, copy);
-        return new ParcelDealer(spec, origin, shard -> !existing[table].get(shard), (parcel, shard) -> {
+    private ParcelDealer dealer(Wave wave, int origin) {
+        PeerExchange.Step step = step(wave);
+        IntPredicate isWanted = shard -> !existing[wave.table].get(shard) && isIn(wave, assignment.place(shard));
+        return new ParcelDealer(spec, origin, isWanted, (parcel, shard) -> {
             stopIfBroken();
             exchange.post(assignment.owner(shard), step, parcel);
         });
@@ -355,7 +399,7 @@ public final class LayoutBuilder {
             return result;
         });
         merged.edits().forEach((other, edits) -> {
-            ParcelDealer dealer = dealer(table, other, assignment.shard(exchange.self(), place));
+            ParcelDealer dealer = dealer(new Wave(table, other, 0), assignment.shard(exchange.self(), place));
             dealer.dealTwins(merged.added(), other);
             dealer.dealEdits(edits);
         });
@@ -390,8 +434,8 @@ public final class LayoutBuilder {
                 .pack(assignment.shard(exchange.self(), place));
     }
 
-    private PeerExchange.Step step(int table, int copy) {
-        return new PeerExchange.Step(operation, copy * shards.length + table);
+    private PeerExchange.Step step(Wave wave) {
+        return new PeerExchange.Step(operation, (wave.copy * waves + wave.number) * shards.length + wave.table);
     }
 
     private void stopIfBroken() {

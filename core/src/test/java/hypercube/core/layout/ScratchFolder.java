@@ -11,11 +11,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** A host for layouts that grants them so much of the heap, and has a folder of its own for the rest. */
 public final class ScratchFolder implements LayoutStorage.Host {
     private final AtomicLong spareBytes;
+    private final AtomicLong leastSpareBytes;
     private final AtomicLong names = new AtomicLong();
     private final Path folder;
 
     public ScratchFolder(long heapBytes) {
         spareBytes = new AtomicLong(heapBytes);
+        leastSpareBytes = new AtomicLong(heapBytes);
         try {
             folder = Files.createTempDirectory(Path.of("target"), "layout");
         } catch (IOException failure) {
@@ -26,7 +28,9 @@ public final class ScratchFolder implements LayoutStorage.Host {
 
     @Override
     public boolean tryReserve(long bytes) {
-        return spareBytes.getAndUpdate(spare -> spare >= bytes ? spare - bytes : spare) >= bytes;
+        long before = spareBytes.getAndUpdate(spare -> spare >= bytes ? spare - bytes : spare);
+        leastSpareBytes.accumulateAndGet(before >= bytes ? before - bytes : before, Math::min);
+        return before >= bytes;
     }
 
     @Override
@@ -41,6 +45,10 @@ public final class ScratchFolder implements LayoutStorage.Host {
 
     public long spareBytes() {
         return spareBytes.get();
+    }
+
+    public long leastSpareBytes() {
+        return leastSpareBytes.get();
     }
 
     public List<File> files() {

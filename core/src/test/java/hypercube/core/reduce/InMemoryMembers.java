@@ -38,6 +38,7 @@ final class InMemoryMembers implements AutoCloseable {
     private final RandomLayout layout;
     private final List<String> names;
     private final InMemoryMembers earlier;
+    private final int waves;
     private final int[] deputies;
     private final List<CoverStore> covers;
     private final ShardAssignment assignment;
@@ -73,6 +74,11 @@ final class InMemoryMembers implements AutoCloseable {
 
     /** @param earlier the generation before, whose members have their shards here if they have the same names, or null */
     InMemoryMembers(RandomLayout layout, List<String> names, InMemoryMembers earlier, Random random) {
+        this(layout, names, earlier, random, 1);
+    }
+
+    InMemoryMembers(RandomLayout layout, List<String> names, InMemoryMembers earlier, Random random, int waves) {
+        this.waves = waves;
         int members = names.size();
         this.layout = layout;
         this.names = names;
@@ -202,6 +208,7 @@ final class InMemoryMembers implements AutoCloseable {
                     storages.add(storage);
                     return new LayoutBuilder(
                                     -1 - from, spec, assignment, network.exchanges.get(member), pool, storage, scans)
+                            .inWaves(waves)
                             .build(
                                     formerly(member).map(before -> earlier.parts.get(before)),
                                     from == 0 ? inherited : new BitSet(),
