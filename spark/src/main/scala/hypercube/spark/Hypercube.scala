@@ -86,6 +86,10 @@ object Hypercube {
   /** The time so far in which the layout of the session's batch was being designed, or one of its queries waited for it. */
   def layoutWaitSeconds(session: classic.SparkSession): Double = QueryReducer.layoutWaitSeconds(session)
 
+  /** Says what the layout of the session's batch leaves out for want of room, and how much would keep that. */
+  def layoutShortfall(session: classic.SparkSession): java.util.Optional[String] =
+    java.util.Optional.ofNullable(QueryReducer.layoutShortfall(session).orNull)
+
   /** All the tasks that Spark's scheduler has launched in this driver, for whichever session. */
   def tasksLaunched(context: SparkContext): Long = DriverRuntime.of(context).wideJobs.sparkTasks
 

@@ -6,13 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.tile.ColumnarRows;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.spark.layout.ClusterSize;
-import hypercube.spark.layout.LayoutDesigner;
 import hypercube.spark.layout.reduction.SurvivorScan;
-import hypercube.spark.planner.QueryReducer$;
-import hypercube.spark.runtime.HypercubeSettings$;
 import java.nio.file.Path;
-import java.util.function.LongPredicate;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -140,27 +135,6 @@ class GuessedSizesTest {
             assertTrue(wide.rows().toJavaRDD().map(ColumnarRows::size).collect().stream()
                     .allMatch(rows -> rows < 250));
         }
-    }
-
-    /** Its 2 MB of equal strings pack into nothing, but wait unpacked for their shards. Each executor has half of the disk. */
-    @Test
-    void noLayoutIsChosenThatOneExecutorCouldNotBuildAgain() {
-        Snapshots.define(
-                spark, "t", "SELECT id AS src, id * 7 % 1000 AS dst, repeat('x', 2000) AS memo FROM range(1000)");
-        var session = (org.apache.spark.sql.classic.SparkSession) spark;
-        var query = spark.sql("SELECT max(a.memo || b.memo) FROM t a JOIN t b ON a.dst = b.src");
-        var joins =
-                QueryReducer$.MODULE$.graphsOf(session, query.queryExecution().optimizedPlan());
-        LongPredicate isLaidOut = scratchBytes -> LayoutDesigner.define(
-                        session,
-                        LayoutDesigner.keyUses(joins),
-                        LayoutDesigner.copies(session, joins),
-                        new ClusterSize(2, 2, 200_000, scratchBytes),
-                        HypercubeSettings$.MODULE$.tuning(session.sessionState().conf()),
-                        scala.Option.empty())
-                .isRight();
-        assertTrue(isLaidOut.test(6_000_000));
-        assertFalse(isLaidOut.test(3_000_000));
     }
 
     private boolean isCopied(int textBytes) {

@@ -165,8 +165,8 @@ class ReducedJoinTest {
         long bytes = whole.report().reduction().layout().orElseThrow().memoryBytes();
         spark.conf().set("spark.hypercube.layoutMemory", 1);
         spark.conf().set("spark.hypercube.layoutScratch", bytes / 3 * 12 / 10);
-        assertTrue(Outcome.inABatch(spark, sql).report().layoutRows()
-                < whole.report().layoutRows());
+        var trimmed = Outcome.inABatch(spark, sql).report().reduction().layout();
+        assertTrue(trimmed.orElseThrow().memoryBytes() < bytes);
     }
 
     @Test

@@ -12,9 +12,11 @@ import java.util.stream.LongStream;
  *
  * @param someWords a few from each chunk. A table that is sorted shows the range of its words only from chunk to chunk
  * @param packedStringBytes what its strings take if each chunk is packed alone. A shard is larger, and repeats more
+ * @param stringBytes what they take unpacked
  */
-record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes) implements Serializable {
-    static final ColumnSample NONE = new ColumnSample(new long[0], false, 0);
+record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes, long stringBytes)
+        implements Serializable {
+    static final ColumnSample NONE = new ColumnSample(new long[0], false, 0, 0);
 
     private static final int WORDS_OF_A_CHUNK = 256;
 
@@ -25,7 +27,7 @@ record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes) 
                     .filter(row -> !column.isNull(row))
                     .mapToLong(row -> column.words()[row])
                     .toArray();
-            return new ColumnSample(words, column.nulls() != null, 0);
+            return new ColumnSample(words, column.nulls() != null, 0, 0);
         }
         // In the table's order they may form runs, which a copy's order would break.
         int[] scattered = new int[size];
@@ -35,7 +37,8 @@ record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes) 
                 .arrays()
                 .mapToLong(StoredBytes::length)
                 .sum();
-        return new ColumnSample(new long[0], false, packed);
+        long unpacked = IntStream.range(0, size).mapToLong(column::length).sum();
+        return new ColumnSample(new long[0], false, packed, unpacked);
     }
 
     ColumnSample and(ColumnSample other) {
@@ -43,7 +46,8 @@ record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes) 
                 LongStream.concat(LongStream.of(someWords), LongStream.of(other.someWords))
                         .toArray(),
                 hasNulls || other.hasNulls,
-                packedStringBytes + other.packedStringBytes);
+                packedStringBytes + other.packedStringBytes,
+                stringBytes + other.stringBytes);
     }
 
     /** For each of so many sampled rows, with a bit more for the words that the sample has missed. */

@@ -99,6 +99,11 @@ public final class LayoutStorage implements AutoCloseable {
         return fileBytes / (Long.BYTES + MappedWords.checksumBytes(Long.BYTES)) * Long.BYTES;
     }
 
+    /** The size of the files that hold so many bytes of a layout. */
+    public static long filesFor(long layoutBytes) {
+        return (layoutBytes + Long.BYTES - 1) / Long.BYTES * (Long.BYTES + MappedWords.checksumBytes(Long.BYTES));
+    }
+
     /** It may still hold once they are gone. It is asked for every shard that is read, so it looks at no part. */
     public boolean hasFiles() {
         return !files.isEmpty() || hasHadPartInFiles;

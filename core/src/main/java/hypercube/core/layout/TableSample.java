@@ -56,6 +56,16 @@ public final class TableSample implements Serializable {
         return rows;
     }
 
+    /** What a column adds to a copy of the whole table that is not grouped by it. */
+    public long packedBytes(long tableRows, int column) {
+        return (long) (columns.get(column).packedBits(rows) / Byte.SIZE * tableRows);
+    }
+
+    /** What a column takes of an unpacked row, on average. */
+    public double unpackedBytes(int column) {
+        return Long.BYTES + columns.get(column).stringBytes() / Math.max(1.0, rows);
+    }
+
     /**
      * What one copy of the whole table will take, with both ends of its index of twins. It is meant to err on the high side.
      *

@@ -28,20 +28,26 @@ public record BatchPlan(
         int cores,
         OptionalDouble seconds) {
 
-    /** @param isBuilt whether the executors hold it already */
-    public record Layout(List<Table> tables, int shards, LayoutEstimate estimate, boolean isBuilt) {
+    /**
+     * @param isBuilt whether the executors hold it already
+     * @param shortfall says what it leaves out for want of room, and how much would keep that
+     */
+    public record Layout(
+            List<Table> tables, int shards, LayoutEstimate estimate, boolean isBuilt, Optional<String> shortfall) {
         Map<String, Object> fields() {
             var fields = estimate.fields();
             fields.put("shards", shards);
             fields.put("built", isBuilt);
             fields.put("tables", tables.stream().map(Table::fields).toList());
+            shortfall.ifPresent(text -> fields.put("shortfall", text));
             return fields;
         }
 
         String text() {
             String state = isBuilt ? ", which is built already" : "";
             return "Layout in %,d shards%s: %s\n".formatted(shards, state, estimate.text())
-                    + tables.stream().map(Table::text).collect(Collectors.joining());
+                    + tables.stream().map(Table::text).collect(Collectors.joining())
+                    + shortfall.map("Warning: %s\n"::formatted).orElse("");
         }
     }
 

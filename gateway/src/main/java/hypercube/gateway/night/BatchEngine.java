@@ -75,6 +75,9 @@ public interface BatchEngine extends AutoCloseable {
     /** What the engine has used since the last call. */
     NightUsage takeUsage();
 
+    /** Says what the night's layout leaves out for want of room, and how much would keep that. */
+    Optional<String> layoutShortfall();
+
     /** Whether the driver's own cores run the tasks. */
     boolean isLocal();
 

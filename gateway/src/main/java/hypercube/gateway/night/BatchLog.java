@@ -39,6 +39,7 @@ final class BatchLog {
     private final Set<String> runaways = new TreeSet<>();
     private final List<String> notes = new ArrayList<>();
     private NightUsage usage;
+    private String layoutShortfall;
     private Instant runningSince;
 
     /**
@@ -62,6 +63,7 @@ final class BatchLog {
                 .orElse(0);
         this.finalError = earlier.filter(night -> night.isLastOf(terms.id())).map(BatchSummary::error);
         this.usage = earlier.map(BatchSummary::usage).orElse(NightUsage.NONE);
+        this.layoutShortfall = earlier.map(BatchSummary::layoutShortfall).orElse(null);
         earlier.ifPresent(night -> runaways.addAll(night.runaways()));
         names.forEach(name -> entries.put(name, BatchQueryRecord.waiting(name, List.of())));
         earlier.ifPresent(night -> night.queries().forEach(query -> entries.replace(query.name(), carriedOver(query))));
@@ -167,6 +169,14 @@ final class BatchLog {
         usage = usage.plus(used);
     }
 
+    /** The client hears of it at once, since the night may take far longer for it. The summary has the latest. */
+    synchronized void noteShortfall(String text) {
+        if (!text.equals(layoutShortfall)) {
+            layoutShortfall = text;
+            note(text);
+        }
+    }
+
     synchronized void fail(String name, CodedFailure why) {
         entries.put(name, entries.get(name).failed(why));
         note(name + " failed: " + why.message());
@@ -228,6 +238,7 @@ final class BatchLog {
                 usage.gatewayCpuSeconds(),
                 usage.sparkTasks(),
                 usage.layoutSeconds(),
+                layoutShortfall,
                 runaways.stream().filter(entries::containsKey).toList(),
                 List.copyOf(entries.values()));
     }

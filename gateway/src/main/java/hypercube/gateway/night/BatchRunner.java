@@ -218,7 +218,7 @@ final class BatchRunner {
         runner.dependents()
                 .runBeside(CompletableFuture.allOf(sampleRun, dispatcher.submit(rest)), this::startDependents);
         if (all.size() + dependent > 0) {
-            logbook.add(engine.takeUsage());
+            logEngine();
         }
     }
 
@@ -255,12 +255,17 @@ final class BatchRunner {
         return List.copyOf(missing);
     }
 
+    private void logEngine() {
+        logbook.add(engine.takeUsage());
+        engine.layoutShortfall().ifPresent(logbook::noteShortfall);
+    }
+
     private void follow(CompletableFuture<?> end, Duration pinRenewal) {
         Instant renewed = logbook.clock().instant();
         var renewing = CompletableFuture.<Void>completedFuture(null);
         var saving = CompletableFuture.<Void>completedFuture(null);
         while (!BackgroundThreads.awaitAtMost(end, BETWEEN_SAVES)) {
-            logbook.add(engine.takeUsage());
+            logEngine();
             if (saving.isDone()) {
                 saving = attempt(Failable.asRunnable(() -> folder.save(logbook.soFar())));
             }

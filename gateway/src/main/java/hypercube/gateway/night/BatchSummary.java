@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * @param error why the night stopped short of all its results
  * @param load the id of the load that made the version
  * @param cores the most that the executors have had
+ * @param layoutShortfall what the layout left out for want of room, and how much would keep that; null if nothing
  * @param runaways the queries that timed out, or were long held to their share of the cores
  */
 @JsonNaming(SnakeCaseStrategy.class)
@@ -42,6 +43,7 @@ public record BatchSummary(
         double gatewayCpuSeconds,
         long sparkTasks,
         double layoutSeconds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) String layoutShortfall,
         List<String> runaways,
         List<BatchQueryRecord> queries) {
 
@@ -163,6 +165,7 @@ public record BatchSummary(
                 .distinct()
                 .map(note -> "\n" + note)
                 .collect(Collectors.joining());
+        text += layoutShortfall == null ? "" : "\n" + layoutShortfall;
         return runaways.isEmpty() ? text : text + "\n" + runawaysText();
     }
 
@@ -187,6 +190,7 @@ public record BatchSummary(
                 gatewayCpuSeconds,
                 sparkTasks,
                 layoutSeconds,
+                layoutShortfall,
                 runaways,
                 records);
     }

@@ -252,6 +252,11 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     @Override
+    public Optional<String> layoutShortfall() {
+        return Hypercube.layoutShortfall(session);
+    }
+
+    @Override
     public boolean isLocal() {
         return session.sparkContext().isLocal();
     }

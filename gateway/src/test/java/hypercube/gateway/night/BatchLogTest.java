@@ -92,6 +92,21 @@ class BatchLogTest {
     }
 
     @Test
+    void whatTheLayoutLeftOutIsToldOnceAndStaysInTheSummary() {
+        assertNull(Json.tree(logbook.soFar()).get("layout_shortfall"));
+        logbook.noteShortfall("It left out a column.");
+        logbook.noteShortfall("It left out a column.");
+        assertEquals(List.of("It left out a column."), logbook.notes());
+
+        var earlier = Json.read(Json.write(logbook.soFar()), BatchSummary.class);
+        var night = new BatchLog(CONTEXT, BatchOptions.usual(), () -> start, BATCH, Optional.of(earlier)).soFar();
+        assertEquals(
+                "It left out a column.",
+                Json.tree(night).get("layout_shortfall").asText());
+        assertTrue(night.text().endsWith("\nIt left out a column."), night.text());
+    }
+
+    @Test
     void theFirstResultIsTheEarliestThatWasPublished() {
         var log = new BatchLog(CONTEXT, options, () -> start, List.of("a/late", "a/early", "a/bad"), Optional.empty());
         log.fail("a/bad", new CodedFailure(ErrorCode.FAILED, "It broke."));

@@ -23,6 +23,10 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   private var unplanned = Vector.empty[ScanGraph]
   @volatile private var planned = Vector.empty[ScanGraph]
   @volatile private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
+
+  /** Why its latest design gave no layout, if nothing fitted. */
+  @volatile private[layout] var refusedRoom = Option.empty[String]
+
   private var chosenCovers: Option[CoverSelector] = None
   private var standsUntil = Deadline.now
 
@@ -61,20 +65,26 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   /** The layout that it chose last. */
   def latestLayout: Option[ClusterLayout] = chosen.toOption
 
+  /** What its layout leaves out for want of room, and how much would keep that. */
+  def shortfall: Option[String] =
+    chosen.fold(_ => refusedRoom.map(reason => s"There is no layout: $reason."), _.definition.shortfall)
+
   def shards: Option[Int] = chosen.toOption.map(_.definition.spec.shards)
 
-  /** The layout of the batch's sample, while one is chosen for the whole batch. It gives way to that one. */
-  def layoutOfSample: Option[ClusterLayout] = chosen.toOption.filter(_ => synchronized(sample.nonEmpty))
+  /** While it chooses again, the layout that gives way to the next: that of its sample, or one that was trimmed. */
+  def outgoingLayout: Option[ClusterLayout] =
+    chosen.toOption.filter(own => synchronized(sample.nonEmpty) || own.couldGrow)
 
   /**
-   * Chooses again when more joins have been expected. After a while it also does if it has no layout that can be built,
-   * since the cluster may have grown or healed.
+   * Chooses again when more joins have been expected, or a loss has left no room for its layout. After a while it also does
+   * if it has no layout that can be built, or one that was trimmed for fewer executors, since the cluster may have grown or healed.
    *
    * @param choose is given the joins that were expected last
    */
   def layout(choose: Seq[ScanGraph] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
     val (more, epochThen) = synchronized((unplanned, epoch))
-    if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
+    def isSettled = chosen.exists(own => own.isWorthAwaiting && !own.couldGrow)
+    if (more.nonEmpty || chosen.exists(_.lacksRoom) || standsUntil.isOverdue() && !isSettled) {
       val joins = if (more.nonEmpty) more else planned
       chosen = layoutWait.during(choose(joins))
       chosenCovers = None

@@ -39,6 +39,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   private var usersWithPriority = 0
   private var isRetired = false
   @volatile private var restsUntil = Deadline.now
+  @volatile private var lacksRoomUntil = Deadline.now
   @volatile private var claimedUntil = Deadline.now
 
   private val roster = new LayoutRoster(runtime, definition.spec.shards)
@@ -136,6 +137,22 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
   def isWorthAwaiting: Boolean = restsUntil.isOverdue()
 
+  /** Whether it has lately been given up since the executors that were left could not hold it. A smaller one is then wanted. */
+  def lacksRoom: Boolean = lacksRoomUntil.hasTimeLeft()
+
+  /** Whether it could be built again after one more fault. A query that nobody would run again must use no other. */
+  def spansAFault: Boolean = canBeBuiltOn(runtime.executorMemory.size - LayoutRoom.ExecutorsOfAFault)
+
+  /** Whether it leaves something out, and there are more executors now than it was fitted to. */
+  def couldGrow: Boolean = definition.shortfall.isDefined && soundExecutors > definition.room.cluster.executors
+
+  private[layout] def soundExecutors: Int = runtime.executorMemory.keys.count(roster.isSound)
+
+  /** What the disks would have free without it. While its files come or go, that is what they had when it was designed. */
+  private[layout] def scratchBytesWithout(measured: ClusterSize): Long =
+    if (isBeingBuilt || lacksRoom) definition.room.cluster.on(measured.executors).scratchBytes
+    else measured.scratchBytes + ready.fold(0L)(_.fileBytes)
+
   def isInUse: Boolean = synchronized(users.nonEmpty)
 
   def isUsedWithPriority: Boolean = synchronized(usersWithPriority > 0)
@@ -154,7 +171,8 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     def refusal =
       new IllegalStateException(
         "the layout was lost too often, and one more building could move over 1.5 times its estimate")
-    if (isGone && remainingRows.map(startBuilding(_)).isEmpty) CompletableFuture.failedFuture(refusal)
+    if (isGone && lacksRoom) CompletableFuture.failedFuture(new CrampedLayoutException)
+    else if (isGone && remainingRows.map(startBuilding(_)).isEmpty) CompletableFuture.failedFuture(refusal)
     else {
       startReviews()
       val building = lastBuilding
@@ -232,6 +250,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     unused.foreach(_._2.drain())
   }
 
+  private def canBeBuiltOn(executors: Int): Boolean =
+    executors.max(1) >= definition.room.cluster.executors || definition.room.on(executors).canBuild(definition.size)
+
   private def isGone: Boolean = current.forall(building => building.isDone && built(building).forall(_.isLost))
 
   private def takeDonation(): Option[Donation] = synchronized(donation.tapEach(_ => donation = None).headOption)
@@ -298,7 +319,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     serving.logWaiting()
     val isUnbalanced = serving.executors.size > 1 && roster.measure(serving)
     val executors = roster.choose(serving.executors)
-    if ((isUnbalanced || executors != serving.executors) && !serving.isLost) {
+    if ((isUnbalanced || executors != serving.executors) && !serving.isLost && canBeBuiltOn(soundExecutors)) {
       val building = unlimitedBuilding
       val heir = buildOn(executors, Some(serving), None, None, building, isInBackground = false)
       var isUsed = false
@@ -327,6 +348,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val holders = predecessor.orElse(donor).toSeq.flatMap(_.executors).filter(roster.isSound)
     val saved = savedLayout.getAndSet(None)
     val best = roster.choose(holders)
+    if (best.nonEmpty && !canBeBuiltOn(soundExecutors)) throw new CrampedLayoutException
     // Executors that have come since get their shards by a review, which costs less than building all of them again.
     val executors =
       donor.map(_.executors).filter(own => own.forall(best.contains)).getOrElse(saved.fold(best)(_.membersAmong(best)))
@@ -347,6 +369,11 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       generation
     case Failure(_) if isAbandoned => throw new LayoutLostException(ClusterLayout.Abandoned)
     case Failure(costly: CostlyBuildingException) => throw costly
+    case Failure(cramped: CrampedLayoutException) =>
+      ClusterLayout.log.warn(s"A layout is given up: ${cramped.getMessage}")
+      lacksRoomUntil = ClusterLayout.Rest.fromNow
+      giveUp(predecessor)
+      throw cramped
     case Failure(broken: BrokenBuildingException) =>
       ClusterLayout.log.warn(broken.getMessage)
       if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) giveUp(predecessor)
@@ -387,6 +414,10 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     generation
   }
 }
+
+/** No building was begun, since it would have filled the disks. Unlike a loss, it is not cured by asking again. */
+private[spark] final class CrampedLayoutException
+    extends RuntimeException("the executors that are left have no room for the whole layout")
 
 private[spark] object ClusterLayout {
   private val Tries = 4

@@ -29,25 +29,18 @@ private[layout] final case class ClusterSize(executors: Int, cores: Int, executo
   /** What the largest shard may take while it is built. */
   def workspaceBytes: Long = LayoutBuilder.workspaceBytes(executorBytes)
 
-  /**
-   * What is left for building a layout again after one fault. A broken link rules out the executors at both its ends.
-   * A tenth of their disks is kept for others.
-   */
-  def rebuildingBytes: Long = (executors - 2).max(1) *
-    (ExecutorRuntime.layoutBytes(executorBytes) + LayoutStorage.heldByFiles(scratchBytes / executors / 10 * 9))
+  /** The same with no more than so many of its executors. */
+  def on(most: Int): ClusterSize = {
+    val left = most.min(executors).max(1)
+    if (left == executors) this
+    else ClusterSize(left, cores * left / executors, executorBytes, scratchBytes / executors * left)
+  }
 
   /** What layouts may have of the heaps, even without one executor. The rest is for cells and for Spark. */
   def heapBytes: Long = ExecutorRuntime.layoutBytes(executorBytes) * (if (executors > 2) executors - 1 else 1)
 
   /** What they may take with their files. Rows that wait while a copy is built need the disks too, and so do rounds. */
   def layoutBytes: Long = heapBytes + LayoutStorage.heldByFiles(scratchBytes / 3)
-
-  /** What one layout may take under these settings. */
-  def layoutBytesUnder(conf: HypercubeConf): Long = {
-    def onAll(each: Option[Long]) = each.map(bytes => (bytes.toDouble * executors).toLong)
-    val fileBytes = onAll(conf.layoutScratchBytes).fold(scratchBytes / 3)(_ min scratchBytes)
-    onAll(conf.layoutBytes).foldLeft(heapBytes)(_ min _) + LayoutStorage.heldByFiles(fileBytes)
-  }
 
   /** Reductions work in the part of the heap that Spark leaves to its users, which is two thirds of what it manages. */
   def workingBytes: Long = heapBytes / 2
@@ -120,15 +113,15 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private def placedLayoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf) = {
     designing.lockInterruptibly()
     try {
-      val cluster = clusterSize
-      capacity = cluster
+      val room = roomUnder(conf, spansAFault = !isNight(session))
+      capacity = room.cluster
       val hasPriority = batchOf(session).forall(_.hasPriority)
-      findOrDesign(session, joins, cluster, conf, takesAppends = asksWhatIsNew(joins)).map { case (layout, donor) =>
+      findOrDesign(session, joins, room, conf, takesAppends = asksWhatIsNew(joins)).map { case (layout, donor) =>
         val taken = donor.filter(layout.takeTablesFrom)
         unchosen = unchosen.filterNot(own => (own eq layout) || taken.contains(own))
         if (hasPriority) stopUnchosen()
-        if (!keep(layout, hasPriority, batchOf(session).flatMap(_.layoutOfSample))) layout.forgoDonation()
-        val isStanding = synchronized(hasPriority && nights.exists(_ eq session))
+        if (!keep(layout, hasPriority, batchOf(session).flatMap(_.outgoingLayout))) layout.forgoDonation()
+        val isStanding = hasPriority && isNight(session)
         if (isStanding) {
           synchronized(standing(layout) = ())
           saveOnly(layout)
@@ -149,9 +142,10 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
       conf: HypercubeConf): Either[String, Option[(ClusterLayout, CompletableFuture[LayoutGeneration])]] = {
     designing.lockInterruptibly()
     try {
-      val cluster = clusterSize
-      capacity = cluster
-      findOrDefine(session, wanted, keyUses, cluster, conf).map { case (layout, donor) =>
+      val room = roomUnder(conf, spansAFault = false)
+      capacity = room.cluster
+      val demand = LayoutDemand(keyUses, layouts.reverse.flatMap(_.definition.demand.reads).toMap)
+      findOrDefine(session, wanted, demand, room, conf).map { case (layout, donor) =>
         val isNew = !layouts.contains(layout)
         donor.foreach(layout.takeTablesFrom)
         val hasPlace = synchronized {
@@ -192,7 +186,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
 
   /** What [[layoutFor]] would give now, if no layout took in appends. It gets no place in memory, and takes none from another. */
   def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
-    findOrDesign(session, joins, clusterSize, conf, takesAppends = false).map(_._1)
+    findOrDesign(session, joins, roomUnder(conf, spansAFault = false), conf, takesAppends = false).map(_._1)
 
   /**
    * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
@@ -222,13 +216,14 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
       isUrgent: Boolean,
       mayUseFiles: Boolean): Boolean = {
     displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
-    val (used, idle) = layouts.filter(_ ne wanted).partition(isHeld)
+    val (used, idle) = layouts.filter(other => (other ne wanted) && !other.lacksRoom).partition(isHeld)
     val ranked = wanted :: used ::: idle.sortBy(!_.isInUse)
     val sizes = ranked.inits.toSeq.init.map(together => LayoutDefinition.bytesOf(together.map(_.definition)))
     def within(bytes: Long) = sizes.count(_ <= bytes)
     val withFiles = if (mayUseFiles) within(capacity.layoutBytes).min(1 + used.size) else 0
     val (kept, dropped) = ranked.splitAt(within(capacity.heapBytes).max(withFiles).min(LayoutCache.MostLayouts).max(1))
     if (kept.size > used.size && (isUrgent || displaced.isEmpty)) {
+      layouts.diff(ranked).foreach(_.retire())
       layouts = kept
       wanted.reinstate()
       dropped.foreach(_.retire())
@@ -242,6 +237,8 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     latest.keepSaved(true)
   }
 
+  private def isNight(session: SparkSession): Boolean = synchronized(nights.exists(_ eq session))
+
   private def isOfANight(layout: ClusterLayout): Boolean =
     nights.exists(batchOf(_).exists(_.latestLayout.contains(layout)))
 
@@ -252,18 +249,24 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private def findOrDesign(
       session: SparkSession,
       joins: Seq[ScanGraph],
-      cluster: ClusterSize,
+      room: LayoutRoom,
       conf: HypercubeConf,
       takesAppends: Boolean): Either[String, (ClusterLayout, Option[ClusterLayout])] = {
     val wanted = LayoutDesigner.copies(session, joins)
-    val known = layouts.find(serves(_, wanted, conf)).orElse {
+    lazy val demand = LayoutDesigner.demandOf(joins)
+    val known = layouts.find(serves(_, wanted, demand, room, conf)).orElse {
       layouts.find { layout =>
-        takesAppends && layout.ready.isDefined && serves(layout, wanted.map(layout.appends.inLaidOutTerms), conf)
+        takesAppends && layout.ready.isDefined && serves(
+          layout,
+          wanted.map(layout.appends.inLaidOutTerms),
+          demand,
+          room,
+          conf)
       }
     }
     known.map(layout => Right(layout -> None)).getOrElse {
       if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
-      else findOrDefine(session, wanted, LayoutDesigner.keyUses(joins), cluster, conf)
+      else findOrDefine(session, wanted, demand, room, conf)
     }
   }
 
@@ -271,10 +274,10 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private def findOrDefine(
       session: SparkSession,
       wanted: Seq[TableCopies],
-      keyUses: Map[(TableSnapshot, TableKey), Int],
-      cluster: ClusterSize,
+      demand: LayoutDemand,
+      room: LayoutRoom,
       conf: HypercubeConf): Either[String, (ClusterLayout, Option[ClusterLayout])] =
-    layouts.find(serves(_, wanted, conf)).map(layout => Right(layout -> None)).getOrElse {
+    layouts.find(serves(_, wanted, demand, room, conf)).map(layout => Right(layout -> None)).getOrElse {
       val donor = synchronized(layouts.filter(standing.contains))
         .filter(layout => layout.ready.isDefined || layout.isBuildingMostOf(wanted))
         .map(layout => layout -> layout.definition.rowsSparedFor(wanted))
@@ -282,17 +285,39 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
         .maxByOption { case (layout, rows) => rows -> layout.ready.isDefined }
         .map(_._1)
       val saved = if (donor.isEmpty) SavedLayout.find(runtime, wanted) else None
-      LayoutDesigner.define(session, keyUses, wanted, cluster, conf, donor.map(_.definition).orElse(saved)).map {
-        definition =>
-          val layout = new ClusterLayout(runtime, definition)
-          saved.foreach(layout.takeTablesFrom)
-          layout -> donor
+      val defined = LayoutDesigner.define(session, demand, wanted, room, conf, donor.map(_.definition).orElse(saved))
+      batchOf(session).foreach(_.refusedRoom = defined.left.toOption)
+      defined.map { definition =>
+        val layout = new ClusterLayout(runtime, definition)
+        saved.foreach(layout.takeTablesFrom)
+        layout -> donor
       }
     }
 
-  private def serves(layout: ClusterLayout, wanted: Seq[TableCopies], conf: HypercubeConf): Boolean =
+  private def serves(
+      layout: ClusterLayout,
+      wanted: Seq[TableCopies],
+      demand: => LayoutDemand,
+      room: LayoutRoom,
+      conf: HypercubeConf): Boolean =
     layout.isWorthAwaiting && layout.definition.wasDesignedFor(wanted) &&
-      conf.shards.forall(_ == layout.definition.spec.shards) && conf.magnify == layout.definition.magnify
+      conf.shards.forall(_ == layout.definition.spec.shards) && conf.magnify == layout.definition.magnify &&
+      (!room.spansAFault || layout.spansAFault) && !layout.definition.isWorthFittingAgain(demand, room)
+
+  /**
+   * The layouts' own files count as free, since a layout gives way to the next or is placed beside it by their sum. Executors
+   * that a layout has just had to do without do not count.
+   */
+  private def roomUnder(conf: HypercubeConf, spansAFault: Boolean): LayoutRoom = {
+    val measured = clusterSize
+    val scratchBytes = layouts.map(_.scratchBytesWithout(measured)).foldLeft(measured.scratchBytes)(_ max _)
+    val executors = layouts.filter(_.lacksRoom).map(_.soundExecutors).foldLeft(measured.executors)(_ min _)
+    LayoutRoom(
+      measured.copy(scratchBytes = scratchBytes).on(executors),
+      conf.layoutBytes,
+      conf.layoutScratchBytes,
+      spansAFault)
+  }
 
   private def clusterSize: ClusterSize = {
     val memory = runtime.greetExecutors()

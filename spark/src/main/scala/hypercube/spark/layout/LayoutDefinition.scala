@@ -39,6 +39,10 @@ private[layout] final case class TableCopies(
   def serves(read: TableRead): Boolean =
     (read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)).forall(columns.contains)
 
+  /** With only its first copies, and these columns. */
+  def narrowedTo(copies: Int, kept: Int => Boolean): TableCopies =
+    TableCopies(table, columns.filter(kept), keys.take(copies), orderColumn.filter(kept))
+
   def serves(wanted: TableCopies): Boolean =
     table == wanted.table && wanted.columns.forall(columns.contains) && wanted.keys.forall(keys.contains)
 }
@@ -76,9 +80,13 @@ private[layout] final case class LaidOutTable(
   /** The rows that are moved to build its copies. */
   def movedRows: Long = rows * copies.keys.size
 
-  lazy val bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
-    sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
-  }.sum + files.fold(0L)(_.numberBytes(rows))
+  /** By copy. */
+  lazy val copyBytes: Seq[Long] = copies.keys.zipWithIndex.map { case (key, copy) =>
+    sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray) +
+      files.filter(_ => copy == 0).fold(0L)(_.numberBytes(rows))
+  }
+
+  def bytes: Long = copyBytes.sum
 
   /** Brings its rows to the driver, by a Spark job. */
   def collect(): ColumnarRows = {
@@ -88,17 +96,14 @@ private[layout] final case class LaidOutTable(
     }
     TileBlockReader.read(blocks.collect().toSeq.map(TileBlock.of(_, 0)).asJava, columns, 0)
   }
-
-  /** Without the copy that is least used, which is the last. None if that is the only one. */
-  def withOneCopyLess: Option[LaidOutTable] =
-    Option.when(copies.keys.size > 1)(copy(copies = copies.copy(keys = copies.keys.init)))
 }
 
 /**
  * All that it takes to build a layout, as often as need be and on whichever executors there are.
  *
  * @param wanted what it was designed for, which is more than it has if that did not fit
- * @param keyUses how many queries join on each of the wanted keys
+ * @param whole the wanted tables, with nothing left out
+ * @param room what it was fitted into
  * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
  * @param magnify what its shards were sized for
@@ -107,7 +112,9 @@ private[spark] final case class LayoutDefinition(
     spec: LayoutSpec,
     tables: Seq[LaidOutTable],
     wanted: Seq[TableCopies],
-    keyUses: Map[(TableSnapshot, TableKey), Int],
+    whole: Seq[LaidOutTable],
+    demand: LayoutDemand,
+    room: LayoutRoom,
     heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings,
@@ -125,6 +132,18 @@ private[spark] final case class LayoutDefinition(
 
   /** A forecast of the memory and scratch space that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
+
+  lazy val size: LayoutSize = LayoutSize.of(tables)
+
+  /** How many queries join on each of the wanted keys. */
+  def keyUses: Map[(TableSnapshot, TableKey), Int] = demand.keyUses
+
+  /** What it leaves out for want of room, and how much would keep that. */
+  lazy val shortfall: Option[String] = LayoutShortfall.of(wanted, tables.map(_.copies), LayoutSize.of(whole), room)
+
+  /** Whether it leaves out so much that these queries would gain by a layout that is fitted anew, for them and for that room. */
+  def isWorthFittingAgain(queries: => LayoutDemand, present: LayoutRoom): Boolean =
+    shortfall.isDefined && new LayoutTrimmer(whole, queries, present).isFarBetterThan(tables.map(_.copies))
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
 

@@ -1,5 +1,6 @@
 package hypercube.spark.layout
 
+import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LayoutSpec
@@ -98,40 +99,50 @@ private[spark] object LayoutDesigner {
     }
   }
 
-  /** How many of the queries join on each key of a stored table. */
-  def keyUses(queries: Seq[ScanGraph]): Map[(TableSnapshot, TableKey), Int] =
-    queries.flatMap(keysOf).filterNot(_.table.isComputed).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
+  def demandOf(queries: Seq[ScanGraph]): LayoutDemand = {
+    val stored = queries.flatMap(keysOf).filterNot(_.table.isComputed)
+    val reads = queries.flatMap(
+      _.atoms.map(_.read).filterNot(_.table.isComputed).groupMapReduce(_.table)(neededColumns(_).to(BitSet))(_ | _))
+    LayoutDemand(
+      stored.groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _),
+      reads.groupMap(_._1)(_._2).toSeq.groupMapReduce(_._1.shape)(_._2)(_ ++ _))
+  }
 
   /**
-   * Reads the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
+   * Reads the tables, by a Spark job. It leaves columns and copies out until the rest fits, or says why nothing does.
    *
    * @param earlier a layout whose tables are taken or merged if they serve, and whose shards are kept if they still suit
    */
   def define(
       session: SparkSession,
-      uses: Map[(TableSnapshot, TableKey), Int],
+      demand: LayoutDemand,
       wanted: Seq[TableCopies],
-      cluster: ClusterSize,
+      room: LayoutRoom,
       conf: HypercubeConf,
       earlier: Option[EarlierLayout]): Either[String, LayoutDefinition] = {
-    // A table that lost a copy for want of memory gets another chance.
-    val known = wanted.map(wish => earlier.flatMap(_.tableFor(wish)).filter(_.copies.serves(wish)))
-    val unknown = wanted.zip(known).collect { case (wish, None) =>
-      earlier.flatMap(_.changeTo(wish)).toRight(wish)
+    val cluster = room.cluster
+    def surveyed(wishes: Seq[TableCopies])(serves: (TableCopies, TableCopies) => Boolean) = {
+      val known = wishes.map(wish => earlier.flatMap(_.tableFor(wish)).filter(own => serves(own.copies, wish)))
+      val unknown = wishes.zip(known).collect { case (wish, None) =>
+        earlier.flatMap(_.changeTo(wish)).filter(own => serves(own.copies, wish)).toRight(wish)
+      }
+      val others = TableSurvey.of(session, unknown, cluster).iterator
+      known.map(_.getOrElse(others.next()))
     }
-    val surveyed = TableSurvey.of(session, unknown, cluster).iterator
-    val sampled = known.map(_.getOrElse(surveyed.next()))
-    def spare(tables: Seq[LaidOutTable]) =
-      cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
-    val tables =
-      Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(all => all.map(_.bytes).sum <= spare(all)).get
+    // A table that was trimmed gets another chance, and is taken over only if it is trimmed alike.
+    val whole = surveyed(wanted)(_.serves(_))
+    val fitting =
+      if (room.holds(LayoutSize.of(whole))) whole.map(_.copies) else new LayoutTrimmer(whole, demand, room).result
+    val trimmed = surveyed(fitting.diff(whole.map(_.copies)))(_ == _)
+    val tables = fitting.flatMap(copies => (whole ++ trimmed).find(_.copies == copies))
     Either.cond(
       tables.nonEmpty, {
         val planned = ClusterModel.planned(session).holding(tables.map(_.rows).max)
         val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster, planned.executorLoad)).max)
         val specs = java.util.List.copyOf(tables.map(_.spec).asJava)
         def best(slack: Double) = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, planned, conf, slack))
-        val isContinued = known.exists(_.isDefined) || unknown.exists(_.isRight)
+        val isContinued =
+          tables.exists(own => own.merge.isDefined || earlier.flatMap(_.tableFor(own.copies)).exists(_ eq own))
         val kept = earlier.filter { own =>
           isContinued && conf.shards.forall(_ == own.spec.shards) && suits(own.spec, best(MostGrowth))
         }
@@ -142,7 +153,9 @@ private[spark] object LayoutDesigner {
           spec,
           tables,
           wanted,
-          uses,
+          whole,
+          demand,
+          room,
           heapBytes,
           cluster.workingBytes,
           SessionSettings.of(session),
@@ -150,7 +163,7 @@ private[spark] object LayoutDesigner {
           kept.fold(!spec.heavyKeys.forall(publicKeys.contains))(_.hasPrivateKeys)
         )
       },
-      f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
+      LayoutShortfall.ofAll(LayoutSize.of(whole), room)
     )
   }
 
@@ -158,15 +171,6 @@ private[spark] object LayoutDesigner {
   private def suits(earlier: LayoutSpec, best: LayoutSpec): Boolean =
     best.shards <= MostGrowth * earlier.shards && earlier.shards <= 2 * best.shards &&
       best.heavyKeys.forall(earlier.heavyIndex(_) >= 0)
-
-  /** It drops the one that frees most bytes for each query that joins on its key. */
-  private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {
-    val loser = tables.maxBy { table =>
-      val freed = table.bytes - table.withOneCopyLess.fold(0L)(_.bytes)
-      freed.toDouble / uses.getOrElse(table.copies.table -> table.copies.keys.last, 1)
-    }
-    tables.flatMap(table => if (table eq loser) table.withOneCopyLess else Some(table))
-  }
 
   private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsComputed: Boolean)
 

@@ -10,7 +10,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
-import hypercube.core.layout.{CopyDegrees, KeyDegrees, LocalLayout, ShardAssignment}
+import hypercube.core.layout.{CopyDegrees, KeyDegrees, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.layout.facts.{FactFunction, MadeFact}
@@ -79,6 +79,10 @@ private[spark] final class LayoutGeneration(
   @volatile private var sampled = Seq.empty[ColumnarRows]
 
   @volatile private var size = 0L
+  @volatile private var sizeOnHeaps = 0L
+
+  /** What its files take of the scratch space, once it is built. */
+  def fileBytes: Long = LayoutStorage.filesFor((size - sizeOnHeaps).max(0))
 
   /** What its shards take in memory and in files, once it is built. */
   def bytes: Long = size
@@ -155,7 +159,9 @@ private[spark] final class LayoutGeneration(
         placement.shipped,
         definition.workingBytes,
         definition.settings,
-        isInBackground)
+        definition.room.on(executors.size).wavesFor(definition.size),
+        isInBackground
+      )
     }
     digests = built.flatMap(_.digests).sortBy(_.shard).toIndexedSeq
     predecessor.filter(_.digests != digests && !(inherited.isEmpty && placement.shipped.isEmpty)).foreach { before =>
@@ -176,6 +182,7 @@ private[spark] final class LayoutGeneration(
     val seconds = (System.nanoTime - start) / 1e9
     val networkBytes = built.map(_.networkBytes).sum + coverBytes.get
     size = built.map(_.bytes).sum
+    sizeOnHeaps = built.map(_.heapBytes).sum
     unreportedCost.set(Some(LayoutCost(movedRows, networkBytes, size, seconds)))
     isBuilt = true
     LayoutGeneration.log.info(
@@ -196,6 +203,7 @@ private[spark] final class LayoutGeneration(
   def save(): Unit = if (!isLost && definition.tables.exists(_.files.isDefined)) {
     val tables = for {
       (table, number) <- definition.tables.zipWithIndex if SavedTable.isWorthIt(runtime.context, definition.movedRows)
+      if definition.room.canSave(table.bytes, fileBytes)
       outline <- table.outline if table.isPublic && !definition.hasPrivateKeys
     } yield number -> SavedTable(outline, definition.spec.shards, definition.spec.heavyKeys.toVector, checksums(number))
     val names = tables.toMap.transform((_, table) => table.name)

@@ -124,6 +124,7 @@ private[layout] final class LayoutMember(
     val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
     val builder =
       new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, threads, storage, scans)
+        .inWaves(command.waves)
     for ((table, shards) <- carried) command.starts.get(table) match {
       case Some(TableStart(Some(fileNumbers), _)) => builder.merge(table, shards, fileNumbers)
       case Some(TableStart(None, missing)) => builder.carry(table, shards, missing)

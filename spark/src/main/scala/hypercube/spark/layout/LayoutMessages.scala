@@ -71,6 +71,7 @@ object LayoutCommand {
    * @param starts for those of the carried or attached tables that are of use
    * @param inherited the shards that their owners have from the predecessor
    * @param shipped those that other members have from it
+   * @param waves in how many parts each copy is built
    * @param isInBackground whether queries on other layouts are meant to go on meanwhile
    */
   final case class Build(
@@ -81,6 +82,7 @@ object LayoutCommand {
       shipped: BitSet,
       workingBytes: Long,
       settings: SessionSettings,
+      waves: Int,
       isInBackground: Boolean)
       extends LayoutCommand
 

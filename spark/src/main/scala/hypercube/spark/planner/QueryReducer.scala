@@ -15,6 +15,7 @@ import hypercube.spark.layout.{
   AppendedRows,
   BrokenBuildingException,
   ClusterLayout,
+  CrampedLayoutException,
   KeySeeks,
   LayoutCache,
   LayoutDefinition,
@@ -81,7 +82,10 @@ private[spark] final class QueryReducer(
   }
 
   /** The reduced plan, or a note on why there is none if that may surprise. */
-  private def reduceBy(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
+  private def reduceBy(
+      opened: LogicalPlan,
+      graph: ScanGraph,
+      tries: Int = QueryReducer.Tries): Either[Option[String], ReducedPlan] = try {
     for {
       layout <- layoutFor(opened).filterOrElse(
         found => mayHelp(graph, found) || hasGrown(graph, found) || (AlternativeSeeks.split(opened, found) ne opened),
@@ -94,6 +98,8 @@ private[spark] final class QueryReducer(
       }
     } yield reduced
   } catch {
+    case failed: ExecutionException if failed.getCause.isInstanceOf[CrampedLayoutException] && tries > 1 =>
+      reduceBy(opened, graph, tries - 1)
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
   } finally progress.end()
 
@@ -118,7 +124,11 @@ private[spark] final class QueryReducer(
         .filterOrElse(cache.keep(_, hasPriority), "other batches are using the memory for layouts")
         .left
         .map(Some(_))
-    case None => cache.readyForOrBefore(OpenedPlan.tablesOf(opened).toSet).toRight(None)
+    case None =>
+      cache
+        .readyForOrBefore(OpenedPlan.tablesOf(opened).toSet)
+        .toRight(None)
+        .filterOrElse(_.spansAFault, Some("after a fault there would be no room to build the layout again"))
   }
 
   private def choose(joins: Seq[ScanGraph]): Either[String, ClusterLayout] =
@@ -163,7 +173,8 @@ private[spark] final class QueryReducer(
           reduced <- reduceOn(opened, planner, options, errors, tables, layout, built, isRepeat)
         } yield reduced)
       } catch {
-        case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting =>
+        case lost: ExecutionException
+            if Reduction.isLoss(lost.getCause) && tries > 1 && (layout.isWorthAwaiting || layout.lacksRoom) =>
           Left(lost.getCause)
       }
     outcome match {
@@ -389,6 +400,9 @@ private[spark] object QueryReducer {
 
   def layoutWaitSeconds(session: SparkSession): Double =
     LayoutCache.of(session.sparkContext).batchOf(session).fold(0.0)(_.layoutWait.seconds)
+
+  def layoutShortfall(session: SparkSession): Option[String] =
+    LayoutCache.of(session.sparkContext).batchOf(session).flatMap(_.shortfall)
 
   def expectMore(session: SparkSession, more: Boolean): Unit =
     LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectMore(more))

@@ -65,7 +65,12 @@ private[spark] final class LayoutPreview(
       val keys = copies.keys.map(_.columns.map { case (column, _) => nameOf(column) }.asJava)
       new BatchPlan.Table(copies.table.name, copies.table.rows, keys.asJava, copies.orderColumn.map(nameOf).toJava)
     }
-    new BatchPlan.Layout(described.asJava, definition.spec.shards, definition.estimate, built.isDefined)
+    new BatchPlan.Layout(
+      described.asJava,
+      definition.spec.shards,
+      definition.estimate,
+      built.isDefined,
+      definition.shortfall.toJava)
   }
 
   def buildingCost: Double = if (built.isDefined) 0 else BatchCostModel.layout(definition.movedRows)
