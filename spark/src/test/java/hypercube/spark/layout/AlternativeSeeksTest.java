@@ -24,7 +24,9 @@ class AlternativeSeeksTest {
         Snapshots.define(spark, "t", "SELECT id AS src, id * 7 % 1000 AS dst FROM range(1000)");
         var join = spark.sql("SELECT * FROM t a JOIN t b ON a.dst = b.src");
         var copies = LayoutDesigner.copies(
-                        spark, QueryReducer$.MODULE$.graphsOf(spark, join.queryExecution().optimizedPlan()))
+                        spark,
+                        QueryReducer$.MODULE$.graphsOf(
+                                spark, join.queryExecution().optimizedPlan()))
                 .head();
         var list = IntStream.range(0, 200).mapToObj(account -> "src = %1$dL OR dst = %1$dL".formatted(account));
         var filter = (Filter) spark.table("t")
@@ -40,6 +42,10 @@ class AlternativeSeeksTest {
 
     private static int depthOf(Expression expression) {
         var children = CollectionConverters.asJava(expression.children());
-        return 1 + children.stream().mapToInt(AlternativeSeeksTest::depthOf).max().orElse(0);
+        return 1
+                + children.stream()
+                        .mapToInt(AlternativeSeeksTest::depthOf)
+                        .max()
+                        .orElse(0);
     }
 }
