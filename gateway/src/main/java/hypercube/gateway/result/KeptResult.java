@@ -25,7 +25,6 @@ import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructField;
@@ -81,7 +80,7 @@ public record KeptResult(
                 partitionSchema(),
                 schema,
                 Option.empty(),
-                new ParquetFileFormat(),
+                new ResultFileFormat(),
                 scala.collection.immutable.Map.from(asScala(ReaderSettings.STRICT)),
                 session));
     }
