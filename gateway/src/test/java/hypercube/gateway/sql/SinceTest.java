@@ -179,6 +179,8 @@ class SinceTest {
                 "SELECT src, int(n / 2), least(n, 2) FROM counts",
                 "SELECT src, round(count(*) / 4) FROM pay GROUP BY src",
                 "SELECT src, nullif(n, 1) FROM counts",
+                "SELECT src, try_divide(1, count(*) - 5) FROM pay GROUP BY src",
+                "SELECT count(1 / nullif(m, 0)) FROM (SELECT n - 2 AS m FROM counts)",
                 "SELECT src, array('', '', 'alert')[n] FROM counts",
                 "SELECT src, count(*) BETWEEN 2 AND 9 FROM pay GROUP BY src",
                 "SELECT count(*) FILTER (WHERE n >= 2) FROM counts",
@@ -205,6 +207,7 @@ class SinceTest {
                 "SELECT max(d) - min(d), max(d) + 1, max(d) - 1, max(d) + INTERVAL 1 MONTH FROM (SELECT date(at) d FROM timed)",
                 "SELECT nvl(sum(day), 0), ifnull(sum(day), 0), +count(*), sum(day) / nullif(sum(day * 1.5), 0.0) FROM pay",
                 "SELECT src FROM pay GROUP BY src ORDER BY round(avg(day), 1) DESC, src LIMIT 2",
+                "SELECT try_divide(sum(day), 2 * count(*)), try_divide(1, max(day) - min(day)) FROM pay",
                 "SELECT round(usual, 1) FROM (SELECT avg(day) usual FROM pay)",
                 "SELECT day FROM pay WHERE src NOT IN (SELECT src FROM pay GROUP BY src HAVING max(day * 1.5) > 7.125) ORDER BY 1"
             })

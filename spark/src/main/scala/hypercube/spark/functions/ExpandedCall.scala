@@ -8,7 +8,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  *
  * @param label the call as it was written, which names a column
  */
-private[functions] final case class ExpandedCall(child: Expression, function: Seq[String], definition: Seq[String])(
+private[spark] final case class ExpandedCall(child: Expression, function: Seq[String], definition: Seq[String])(
     label: String)
     extends TaggingExpression {
   override val nodePatterns: Seq[TreePattern.TreePattern] = Seq(TreePattern.SQL_SCALAR_FUNCTION)

@@ -1,5 +1,6 @@
 package hypercube.spark.rings
 
+import hypercube.spark.logical.ListedRings
 import hypercube.spark.rings.HopRules.Hop
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -23,6 +24,7 @@ private[rings] final class RingSearch(rules: HopRules, through: Option[AccountLi
         through
           .fold(Seq(Seq.empty[Expression]))(firstPlaces(accounts, _))
           .map(place => rules.block(hops, accounts, isRing ++ oneRotation(hops) ++ place))
+          .map(block => if (through.exists(_.isInstanceOf[AccountList.Queried])) ListedRings(block) else block)
     }
   }
 

@@ -121,8 +121,17 @@ private object AggregateTests {
     /** Whether the value only passes aggregates on. Any function with a step in it, such as `sign`, is a threshold. */
     def areOnlyShownBy(value: Expression): Boolean = value match {
       case _ if !value.children.exists(feed) => true
-      case Divide(dividend, NonZero(divisor), _) => areOnlyShownBy(dividend) && areOnlyShownBy(divisor)
+      case Divide(dividend, NonZero(divisor), _) =>
+        areOnlyShownBy(dividend) && areOnlyShownBy(divisor) && hasNoOffset(divisor)
+      case ratio: Divide if ratio.evalMode == EvalMode.TRY && !hasNoOffset(ratio.right) => false
       case _ => keepsMagnitude(value) && value.children.forall(areOnlyShownBy)
+    }
+
+    /** A division that gives NULL for 0 would turn `count(*) - 5` into a test for 5. */
+    private def hasNoOffset(divisor: Expression): Boolean = divisor match {
+      case _ if !feed(divisor) || isBare(divisor) => true
+      case _: Add | _: Subtract => divisor.children.forall(term => feed(term) && hasNoOffset(term))
+      case _ => divisor.children.nonEmpty && divisor.children.forall(hasNoOffset)
     }
 
     private def keepsMagnitude(value: Expression): Boolean = value match {

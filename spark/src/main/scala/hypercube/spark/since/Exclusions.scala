@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
  */
 private object Exclusions {
   def requireGrowing(plan: LogicalPlan): Unit = if (followsLoads(plan)) {
+    ResultsByAge.requireWhole(plan)
     if (!keepsRows(plan))
       Since.refuse(
         s"a new row may take a row out of its NOT IN, NOT EXISTS or anti join (${plan.nodeName}), and so let an old tuple through")

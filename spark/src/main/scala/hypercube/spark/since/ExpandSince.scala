@@ -25,9 +25,10 @@ private[spark] object ExpandSince extends Rule[LogicalPlan] {
 
   private def expanded(plan: LogicalPlan, definitions: Map[Long, LogicalPlan]): LogicalPlan =
     plan.transformDownWithSubqueries { case Since(version, query) =>
-      val whole = inlined(query, definitions)
-      new AggregateTests(version).requireNoneIn(whole)
-      new NewAnswer(version).of(expanded(whole, definitions))
+      StoredCalls.asBodies(inlined(query, definitions)) { whole =>
+        new AggregateTests(version).requireNoneIn(ResultsByAge.hiddenIn(whole, version))
+        KnownRows.revealed(new NewAnswer(version).of(ResultsByAge.hiddenIn(expanded(whole, definitions), version)))
+      }
     }
 
   /** Each reader of a WITH takes other rows from it, so each gets its own copy. */

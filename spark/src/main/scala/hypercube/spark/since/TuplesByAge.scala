@@ -1,6 +1,6 @@
 package hypercube.spark.since
 
-import hypercube.spark.logical.{FlattenedJoins, RowOrigins}
+import hypercube.spark.logical.{FlattenedJoins, ListedRings, RowOrigins}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -26,6 +26,8 @@ private final class TuplesByAge(version: Long) {
     case table: DataSourceV2Relation if table.timeTravelSpec.isDefined =>
       Since.refuse("it reads a table as of another version")
     case table: DataSourceV2Relation => Seq(rowsOf(table, GreaterThan))
+    case _: KnownRows => Seq(plan)
+    case ListedRings(block) => new RingsThroughList(this, block).fresh
     case Filter(condition, child) =>
       val witnesses = checkedWitnesses(condition)
       // An old tuple is fresh if some EXISTS is met by new rows alone. It belongs to the first such.
@@ -44,6 +46,8 @@ private final class TuplesByAge(version: Long) {
     join.condition.foreach(requirePlain)
     def lefts = fresh(join.left).map(branch => join.copy(left = branch))
     def rights = fresh(join.right).map(branch => join.copy(right = branch))
+    if (join.joinType == LeftOuter) ResultsByAge.requireWhole(join.right)
+    if (join.joinType == RightOuter) ResultsByAge.requireWhole(join.left)
     join.joinType match {
       case LeftOuter =>
         lefts ++ fresh(join.right).map(branch => join.copy(left = old(join.left), right = branch, joinType = Inner))
@@ -60,9 +64,11 @@ private final class TuplesByAge(version: Long) {
     }
   }
 
-  private def old(plan: LogicalPlan): LogicalPlan = plan match {
+  def old(plan: LogicalPlan): LogicalPlan = plan match {
     case _ if !readsVersions(plan) => plan
     case table: DataSourceV2Relation => rowsOf(table, LessThanOrEqual)
+    case _: KnownRows => LocalRelation(plan.output)
+    case ListedRings(block) => new RingsThroughList(this, block).old
     case Filter(condition, child) =>
       val witnesses = checkedWitnesses(condition)
       val tests =
@@ -122,6 +128,7 @@ private final class TuplesByAge(version: Long) {
 private object TuplesByAge {
   def readsVersions(plan: LogicalPlan): Boolean = plan.exists {
     case table: DataSourceV2Relation => RowOrigins.exposedBy(table).isDefined
+    case known: KnownRows => known.areNew
     case step => step.subqueries.exists(readsVersions)
   }
 
@@ -135,6 +142,7 @@ private object TuplesByAge {
   /** Whether a load can change the plan's rows, which it cannot do to those of a table as of a version. */
   def followsLoads(plan: LogicalPlan): Boolean = plan.exists {
     case table: DataSourceV2Relation => readsVersions(table) && table.timeTravelSpec.isEmpty
+    case known: KnownRows => known.areNew
     case step => step.subqueries.exists(followsLoads)
   }
 

@@ -1,0 +1,61 @@
+package hypercube.spark.logical
+
+import java.util.Optional
+import java.util.function.{Function => JavaFunction}
+
+import scala.jdk.OptionConverters._
+
+import org.apache.spark.sql.catalyst.AliasIdentifier
+import org.apache.spark.sql.catalyst.plans.logical.{AnalysisHelper, LogicalPlan, SubqueryAlias, View}
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+
+/**
+ * The rows of a call that reads stored results. An analysed plan has them under an alias that holds the other fields, since
+ * every rule and every digest looks through an alias.
+ *
+ * @param call is for whoever must ask it again
+ * @param version the rows were made from this version of the tables, or from earlier ones
+ * @param since present if each row stands for tuples that are new after this version
+ * @param isSettled whether the query has begun to run, and so keeps these rows
+ * @param isUnderSince whether `since` has rewritten the query for the age of these rows, so that no others can stand in
+ */
+final case class ResultMark(
+    rows: LogicalPlan,
+    call: String,
+    version: Long,
+    since: Option[Long],
+    isSettled: Boolean,
+    isUnderSince: Boolean) {
+
+  def plan: LogicalPlan = {
+    val fields = Seq[Any](call, version, since.getOrElse(""), isSettled, isUnderSince).map(_.toString)
+    SubqueryAlias(AliasIdentifier(ResultMark.Name, fields), rows)
+  }
+
+  def settled(value: Boolean): ResultMark = copy(isSettled = value)
+
+  def withRows(other: LogicalPlan): ResultMark = copy(rows = other)
+}
+
+object ResultMark {
+  private val Name = "__stored_result"
+  private val IsAsked = TreeNodeTag[Unit]("hypercube.results_asked")
+
+  def of(rows: LogicalPlan, call: String, version: Long, since: Optional[java.lang.Long]): ResultMark =
+    ResultMark(rows, call, version, since.toScala.map(_.longValue), isSettled = false, isUnderSince = false)
+
+  /** Replaces each mark, also in subqueries. */
+  def replaced(plan: LogicalPlan, change: JavaFunction[ResultMark, LogicalPlan]): LogicalPlan =
+    plan.transformUpWithSubqueries {
+      case SubqueryAlias(AliasIdentifier(Name, Seq(call, version, since, isSettled, isUnderSince)), rows) =>
+        change(ResultMark(rows, call, version.toLong, since.toLongOption, isSettled.toBoolean, isUnderSince.toBoolean))
+    }
+
+  /** For a resolution rule. Replaces, once, the marks in each view of a DataFrame that this analysis has looked up. */
+  def inNewViews(plan: LogicalPlan, change: JavaFunction[ResultMark, LogicalPlan]): LogicalPlan =
+    plan.resolveOperatorsDown {
+      case view: View if view.isTempViewStoringAnalyzedPlan && view.getTagValue(IsAsked).isEmpty =>
+        view.setTagValue(IsAsked, ())
+        view.withNewChildren(Seq(AnalysisHelper.allowInvokingTransformsInAnalyzer(replaced(view.child, change))))
+    }
+}
