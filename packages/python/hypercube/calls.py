@@ -82,7 +82,7 @@ def night(
 
 
 def results(spark: SparkSession, query: str, *, night: str | None = None) -> DataFrame:
-    """The rows that a query such as "ada/ring" gave in a named night, by default the latest that has them."""
+    """The rows that a query such as "ada/ring" gave in a named night, by default the latest, unless it failed there."""
     return _with_arguments(spark, "SELECT * FROM results", {"query": query, "night": night})
 
 

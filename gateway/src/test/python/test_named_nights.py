@@ -91,3 +91,29 @@ def test_a_view_gives_nobody_its_owners_results(ida, joe):
     ida.sql("CALL share('alerts')")
     assert rows(ida, "FROM alerts") == [(1,), (2,)]
     assert "may read only" in refusal(joe, "FROM ida.alerts")
+
+
+def test_a_shared_definition_means_its_owners_results(admin, ida, joe):
+    night(admin, "shared", {"found": "SELECT 0 AS n"})
+    for session, number in ((ida, 1), (joe, 2)):
+        night(session, "shared", {"found": f"SELECT {number} AS n"})
+    ida.sql("CREATE VIEW found AS FROM results('found', night => 'shared')")
+    ida.sql("CREATE FUNCTION last_found() RETURNS TABLE RETURN FROM results('found')")
+    for name in ("found", "last_found"):
+        ida.sql(f"CALL share('{name}')")
+    admin.sql("CREATE VIEW all_found AS FROM results('found')")
+    for name in ("ida.found", "ida.last_found()"):
+        assert rows(ida, f"FROM {name}") == rows(admin, f"FROM {name}") == [(1,)]
+        assert "may read only" in refusal(joe, f"FROM {name}")
+    assert "may read only" in refusal(joe, "FROM all_found")
+    assert rows(admin, "FROM ida.last_found() UNION ALL FROM results('found')") == [(0,), (1,)]
+
+
+def test_an_analysts_trial_hides_no_operators_night(admin, ida):
+    night(admin, "week", {"ida/weekly": "SELECT 1 AS n"})
+    night(ida, "week", {"ida/weekly": "SELECT 2 AS n", "ida/trial": "SELECT 3 AS n"})
+    night(admin, "day", {"ida/daily": "FROM results('ida/weekly')"})
+    for call in ("'ida/weekly'", "'ida/weekly', night => 'week'", "'ida/daily'"):
+        assert rows(admin, f"FROM results({call})") == [(1,)]
+    assert rows(admin, "FROM results('ida/trial')") == [(3,)]
+    assert rows(ida, "FROM results('ida/weekly', night => 'week')") == [(2,)]

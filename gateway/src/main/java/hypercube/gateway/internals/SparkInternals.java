@@ -6,13 +6,16 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry;
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry$;
 import org.apache.spark.sql.catalyst.catalog.TempVariableManager;
 import org.apache.spark.sql.catalyst.catalog.VariableDefinition;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.classic.ExpressionUtils;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import scala.jdk.javaapi.CollectionConverters;
@@ -71,6 +74,10 @@ public final class SparkInternals {
     /** Analyses a query. Do not pass a command, since Spark would also run it. */
     public static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
         return Dataset.ofRows(session, parsed);
+    }
+
+    public static Column columnOf(Expression value) {
+        return ExpressionUtils.column(value);
     }
 
     /** Analyses a command and runs it. */

@@ -3,6 +3,7 @@ package hypercube.gateway.night;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import hypercube.gateway.CodedFailure;
@@ -47,6 +48,11 @@ public record BatchQueryRecord(
     static BatchQueryRecord waiting(String name, List<QueryAttempt> earlierRuns) {
         return new BatchQueryRecord(
                 name, PendingQuery.analystOf(name), Status.WAITING, null, null, null, earlierRuns, List.of());
+    }
+
+    /** For a result of which only the report is known. */
+    public static BatchQueryRecord published(String name, JsonNode report) {
+        return waiting(name, List.of()).completed(report.path("result_rows").asLong(), 0, List.of());
     }
 
     /** Adds a run that has begun, or replaces it now that it has ended. */

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 
 /** Keeps a night's results out of one another, since whoever reads a result's folder would get the rows of both. */
 record ResultPlaces(NavigableSet<String> names) {
-    private static final Pattern NO_PLAIN_PATH =
-            Pattern.compile("(^|/)\\.{0,2}(/|\\z)|^" + Pattern.quote(EpochFence.FOLDER) + "(/|\\z)");
+    private static final Pattern NO_PLAIN_PATH = Pattern.compile("(^|/)\\.{0,2}(/|\\z)|^("
+            + Pattern.quote(EpochFence.FOLDER) + "|" + Pattern.quote(ExpiredResults.FILE) + ")(/|\\z)");
 
     /** Whether a name leads to a place below the night's folder where nothing but a published result can have a report. */
     static boolean canHoldResult(String name) {

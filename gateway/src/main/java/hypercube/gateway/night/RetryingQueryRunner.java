@@ -237,7 +237,7 @@ final class RetryingQueryRunner {
     private CodedException notKept(PendingQuery task, String what) {
         return new CodedException(
                 ErrorCode.OUTPUT_EXISTS,
-                "%s/%s holds %s. Remove it and run the night again, or choose another --out or --name."
+                "%s/%s holds %s. Remove it and run the night again, or choose another --out. For a named night, give the query another name, or CALL drop_night and run it again."
                         .formatted(out, task.name(), what));
     }
 

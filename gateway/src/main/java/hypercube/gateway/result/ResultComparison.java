@@ -6,6 +6,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.map_entries;
 import static org.apache.spark.sql.functions.not;
+import static org.apache.spark.sql.functions.regexp_replace;
 import static org.apache.spark.sql.functions.sort_array;
 import static org.apache.spark.sql.functions.struct;
 import static org.apache.spark.sql.functions.to_json;
@@ -24,13 +25,15 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.analysis.AnsiTypeCoercion;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.EvalMode;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
-import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.expressions.Window;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.NullType;
@@ -38,6 +41,7 @@ import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.VariantType;
+import scala.Option;
 import scala.jdk.javaapi.OptionConverters;
 
 /**
@@ -49,32 +53,47 @@ public final class ResultComparison {
     private static final String CHANGE = "change";
     private static final String IS_PRESENT = "is_present";
 
-    private final SparkSession session;
-    private final KeptResult present;
+    /** @param label names the result in a message */
+    public record Side(String label, Dataset<Row> rows) {
+        StructType schema() {
+            return rows.schema();
+        }
+
+        @Override
+        public String toString() {
+            return label;
+        }
+    }
+
+    private final Side present;
     private final List<StructField> columns;
     private final Optional<List<StructField>> chosenKey;
 
-    /** @param key empty for all the columns that both results have */
-    public ResultComparison(SparkSession session, KeptResult present, Optional<List<String>> key) {
-        this.session = session;
+    /**
+     * @param key empty for all the columns that both results have
+     * @param parameters the columns that both results were swept over, which belong to any key
+     */
+    public ResultComparison(Side present, Optional<List<String>> key, List<String> parameters) {
         this.present = present;
         this.columns = List.of(present.schema().fields());
-        this.chosenKey = key.map(
-                names -> names.stream().map(name -> keyColumn(present, name)).toList());
+        this.chosenKey = key.map(names -> Stream.concat(parameters.stream(), names.stream())
+                .map(name -> keyColumn(present, name))
+                .distinct()
+                .toList());
     }
 
     /** Without an earlier result, every row is new. */
-    public Dataset<Row> with(Optional<KeptResult> earlier) {
+    public Dataset<Row> with(Optional<Side> earlier) {
         var names = new ArrayList<>(List.of(CHANGE));
         columns.forEach(column -> names.add(column.name()));
         List<String> distinct = new ArrayList<>(ColumnNames.distinct(names));
         distinct.add(distinct.remove(0));
         return earlier.map(this::beside)
-                .orElseGet(() -> present.rows(session).select(col("*"), lit("new")))
+                .orElseGet(() -> present.rows().select(col("*"), lit("new")))
                 .toDF(distinct.toArray(String[]::new));
     }
 
-    private Dataset<Row> beside(KeptResult earlier) {
+    private Dataset<Row> beside(Side earlier) {
         List<StructField> key = chosenKey.orElseGet(() -> columns.stream()
                 .filter(column -> columnOf(earlier, column.name()).isPresent())
                 .toList());
@@ -109,8 +128,8 @@ public final class ResultComparison {
                 keyPlaces.add(place(columns.indexOf(column)));
             } else {
                 keyPlaces.add(place(now.size()));
-                now.add(comparable(valueOf(column).cast(common), common));
-                before.add(comparable(valueOf(old).cast(common), common));
+                now.add(keyOf(valueOf(column), column.dataType(), old.dataType(), common));
+                before.add(keyOf(valueOf(old), old.dataType(), column.dataType(), common));
             }
         }
         var sameKey = Window.partitionBy(keyPlaces.toArray(Column[]::new));
@@ -129,8 +148,8 @@ public final class ResultComparison {
     }
 
     /** The columns are named by their places, so that none of the user's names can be taken for one of ours. */
-    private Dataset<Row> byPlace(KeptResult result, List<Column> values, boolean isPresent) {
-        return result.rows(session)
+    private Dataset<Row> byPlace(Side result, List<Column> values, boolean isPresent) {
+        return result.rows()
                 .select(Stream.concat(
                                 IntStream.range(0, values.size())
                                         .mapToObj(index -> values.get(index).as("c" + index)),
@@ -157,19 +176,72 @@ public final class ResultComparison {
             return Optional.of(value);
         }
         return commonType(old.dataType(), type)
-                .filter(any -> Cast.canAnsiCast(old.dataType(), type))
+                .filter(any -> mayTryCast(old.dataType(), type))
                 .map(common -> when(
-                        comparable(value.try_cast(type).cast(common), common)
-                                .eqNullSafe(comparable(value.cast(common), common)),
+                        keyOf(value.try_cast(type), type, old.dataType(), common)
+                                .eqNullSafe(keyOf(value, old.dataType(), type, common)),
                         value.try_cast(type)));
     }
 
-    /** As for a UNION, but text stays text, since it may hold anything. */
+    private static boolean mayTryCast(DataType from, DataType to) {
+        return new Cast(Literal.create(null, from), to, Option.empty(), EvalMode.TRY())
+                .checkInputDataTypes()
+                .isSuccess();
+    }
+
+    /** A value in a form that equals that of the same value of the other type. No number loses digits on the way. */
+    private static Column keyOf(Column value, DataType own, DataType other, DataType common) {
+        if (common instanceof DecimalType && !(Cast.canUpCast(own, common) && Cast.canUpCast(other, common))) {
+            return numeral(value);
+        } else if (common instanceof DoubleType && (isExact(own) || isExact(other))) {
+            Column rounded = value.cast(common);
+            Column isRounded = isExact(own) ? not(rounded.try_cast(own).eqNullSafe(value)) : lit(false);
+            return struct(rounded.as("rounded"), when(isRounded, numeral(value)).as("exact"));
+        }
+        return comparable(value.cast(common), common);
+    }
+
+    private static boolean isExact(DataType type) {
+        return type instanceof DecimalType || type instanceof IntegralType;
+    }
+
+    /** Without the zeros that end a fraction. */
+    private static Column numeral(Column number) {
+        return regexp_replace(number.try_cast("STRING"), "\\.0*$|(\\.\\d*[1-9])0+$", "$1");
+    }
+
+    /** As for a UNION, but text stays text at any depth, since it may hold anything. */
     private static Optional<DataType> commonType(DataType one, DataType other) {
+        if (one.equals(other)) {
+            return Optional.of(one);
+        } else if (one instanceof ArrayType left && other instanceof ArrayType right) {
+            return commonType(left.elementType(), right.elementType()).map(element -> new ArrayType(element, true));
+        } else if (one instanceof MapType left && other instanceof MapType right) {
+            return commonType(left.keyType(), right.keyType())
+                    .flatMap(key -> commonType(left.valueType(), right.valueType())
+                            .map(value -> new MapType(key, value, true)));
+        } else if (one instanceof StructType left && other instanceof StructType right) {
+            return commonFields(left.fields(), right.fields());
+        }
         return Stream.of(one, other)
                 .filter(type -> type instanceof StringType && Cast.canUpCast(one, type) && Cast.canUpCast(other, type))
                 .findFirst()
                 .or(() -> OptionConverters.toJava(AnsiTypeCoercion.findWiderTypeForTwo(one, other)));
+    }
+
+    private static Optional<DataType> commonFields(StructField[] left, StructField[] right) {
+        if (left.length != right.length) {
+            return Optional.empty();
+        }
+        var fields = new StructType();
+        for (int place = 0; place < left.length; place++) {
+            Optional<DataType> type = commonType(left[place].dataType(), right[place].dataType());
+            if (type.isEmpty() || !left[place].name().equalsIgnoreCase(right[place].name())) {
+                return Optional.empty();
+            }
+            fields = fields.add(left[place].name(), type.get());
+        }
+        return Optional.of(fields);
     }
 
     /** Spark compares neither maps nor variants. A map becomes its sorted entries, and a variant its JSON. */
@@ -199,13 +271,13 @@ public final class ResultComparison {
     }
 
     /** A result never has two columns whose names differ only in case. */
-    private static Optional<StructField> columnOf(KeptResult result, String name) {
+    private static Optional<StructField> columnOf(Side result, String name) {
         return Stream.of(result.schema().fields())
                 .filter(column -> column.name().equalsIgnoreCase(name))
                 .findFirst();
     }
 
-    private static StructField keyColumn(KeptResult result, String name) {
+    private static StructField keyColumn(Side result, String name) {
         return columnOf(result, name)
                 .orElseThrow(() -> refusal("%s has no column `%s`, only %s"
                         .formatted(

@@ -156,7 +156,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     /** @param others the parameters that are not swept, ready to be pasted */
     private LogicalPlan swept(SweepClause sweep, Map<String, Expression> others) throws ParseException {
         LogicalPlan values = parseQuery(sweep.values());
-        return session.withActive(() -> Sweep.of(values, row -> {
+        return session.withActive(() -> Sweep.of(sweep.values(), values, row -> {
             var all = new NamedParameterContext(Map.from(others.toList().appendedAll(row.toList())));
             try {
                 LogicalPlan query = statement(sweep.query(), text -> limited().parsePlan(substituted(text, all)));

@@ -13,6 +13,7 @@ import hypercube.gateway.night.BatchSummary;
 import hypercube.gateway.night.NamedNight;
 import hypercube.gateway.night.NamedNights;
 import hypercube.gateway.night.NightRetention;
+import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
@@ -76,10 +78,11 @@ final class NamedNightProcedures {
                 rows.add(damaged(night));
                 continue;
             }
-            for (BatchQueryRecord query : log.map(BatchSummary::queries).orElse(List.of())) {
-                boolean mayRead = call.user().mayDoAnything()
-                        || night.readerOf(query.name()).equals(call.user().name());
-                if (mayRead && matches(call, "query", query.name())) {
+            if (log.isEmpty()) {
+                continue;
+            }
+            for (BatchQueryRecord query : queriesOf(call, night, log.get())) {
+                if (mayRead(call, night, query.name()) && matches(call, "query", query.name())) {
                     rows.add(RowFactory.create(
                             night.name(),
                             night.owner(),
@@ -110,6 +113,24 @@ final class NamedNightProcedures {
                 "Its %s cannot be read. Put that file back, or drop the night.".formatted(BatchSummary.FILE));
     }
 
+    /** A night that was resumed without a query keeps its result, though its log no longer has it. */
+    private static List<BatchQueryRecord> queriesOf(ProcedureCall call, NamedNight night, BatchSummary log)
+            throws IOException {
+        var queries = new ArrayList<>(log.queries());
+        Optional<String> asked = call.find("query", String.class);
+        Predicate<String> isWanted = top -> mayRead(call, night, top + "/")
+                && asked.stream().allMatch(query -> (query + "/").startsWith(top + "/"));
+        for (String name : night.unloggedResults(Optional.of(log), isWanted)) {
+            night.reportOf(name).ifPresent(report -> queries.add(BatchQueryRecord.published(name, report)));
+        }
+        return queries;
+    }
+
+    private static boolean mayRead(ProcedureCall call, NamedNight night, String query) {
+        return call.user().mayDoAnything()
+                || night.readerOf(query).equals(call.user().name());
+    }
+
     private static ProcedureResult expire(ProcedureCall call) throws IOException {
         call.need("keep", Integer.class);
         var rule = new NightRetention(
@@ -119,9 +140,10 @@ final class NamedNightProcedures {
         List<String> owners = call.user().mayDoAnything() ? nights.owners() : List.of(ownerFor(call));
         var due = new ArrayList<NamedNight>();
         for (String owner : owners) {
-            due.addAll(rule.due(nights.of(owner), Instant.now()));
+            List<NamedNight> all = nights.of(owner);
+            due.addAll(rule.due(VersionCatalog.of(call.session()).store(), all, Instant.now()));
         }
-        return expire(call, due, owners);
+        return expire(call, due, owners, false);
     }
 
     private static ProcedureResult drop(ProcedureCall call) throws IOException {
@@ -136,17 +158,20 @@ final class NamedNightProcedures {
                     ErrorCode.LIMIT_REACHED,
                     "The night %s is running. Wait for its end, or stop it with --cancel.".formatted(night.name()));
         }
-        return expire(call, List.of(night), List.of(night.owner()));
+        return expire(call, List.of(night), List.of(night.owner()), true);
     }
 
     /** Also deletes the files of these owners' nights whose grace is over. */
-    private static ProcedureResult expire(ProcedureCall call, List<NamedNight> due, List<String> owners)
-            throws IOException {
+    private static ProcedureResult expire(
+            ProcedureCall call, List<NamedNight> due, List<String> owners, boolean areDropped) throws IOException {
         var grace = Duration.ofHours(call.number(GRACE.name(), GRACE_HOURS, 0, Integer.MAX_VALUE));
         NamedNights nights = nightsOf(call);
         call.serverContext()
                 .audit()
                 .starting(call.user().name(), call.procedure().name());
+        for (String owner : owners) {
+            NightRetention.recordExpiry(nights.of(owner), due, areDropped);
+        }
         for (NamedNight night : due) {
             nights.expire(night);
         }

@@ -77,7 +77,7 @@ final class QueryAnalyzer {
         }
         PlanningGuard.requireQuery(parsed);
         try {
-            return SparkInternals.analyse(session, parsed);
+            return ResultBinding.settling(() -> SparkInternals.analyse(session, parsed));
         } catch (Exception failed) {
             if (failed instanceof AnalysisException missing
                     && "TABLE_OR_VIEW_NOT_FOUND".equals(missing.getCondition())) {

@@ -13,6 +13,7 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.night.Provenance;
+import hypercube.gateway.night.ResultOrigin;
 import hypercube.gateway.page.NetworkPage;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
@@ -129,6 +130,7 @@ final class QueryProcedures {
                                     .map(SweepClause::query)
                                     .orElse(call.text("sql")))
                             .ifPresent(since -> run.query().note("since", since.version()));
+                    noteParameters(call, run);
                     List<String> notes = ReplacedTables.notesOn(query);
                     if (!notes.isEmpty()) {
                         run.query().note(TrackedQuery.NOTES, notes);
@@ -136,6 +138,12 @@ final class QueryProcedures {
                     noteResultsRead(run, query);
                     return body.answer(call, run, query);
                 }));
+    }
+
+    /** So a later night can tell a back-test's result from a plain one. */
+    private static void noteParameters(ProcedureCall call, QueryLifecycle run) {
+        SweepClause.in(call.text("sql"))
+                .ifPresent(sweep -> run.query().note(ResultOrigin.SWEPT, sweep.parameters(call.session())));
     }
 
     /** So a report tells which nights were compared. */

@@ -2,44 +2,32 @@ package hypercube.gateway.sql;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.gateway.result.KeptResult;
-import hypercube.gateway.result.ResultComparison;
 import hypercube.spark.logical.BuildDeferredPlans;
 import hypercube.spark.logical.DeferredPlan;
 import hypercube.spark.logical.TableFunction;
 import hypercube.store.catalog.VersionCatalog;
-import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.spark.sql.Dataset;
-import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.AliasIdentifier;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.unsafe.types.UTF8String;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.runtime.BoxedUnit;
 
-/** One call of the table function {@code results} or {@code result_changes}, which docs/guide/results.md describes. */
+/** The table functions {@code results} and {@code result_changes}, which docs/guide/results.md describes. */
 final class ResultFunctions {
-    private interface Body {
-        Dataset<Row> rows(ResultFunctions call) throws IOException;
-    }
-
-    private final SparkSession session;
     private final String function;
     private final Map<String, Expression> arguments;
 
-    private ResultFunctions(SparkSession session, String function, Map<String, Expression> arguments) {
-        this.session = session;
+    private ResultFunctions(String function, Map<String, Expression> arguments) {
         this.function = function;
         this.arguments = arguments;
     }
@@ -49,22 +37,17 @@ final class ResultFunctions {
         inject(
                 extensions,
                 prepare,
-                "results",
+                ResultCall.RESULTS,
                 List.of("night"),
-                "Returns the rows that a query gave in a named night.",
-                ResultFunctions::results);
+                "Returns the rows that a query gave in a named night.");
         inject(
                 extensions,
                 prepare,
-                "result_changes",
+                ResultCall.CHANGES,
                 List.of("key", "night", "previous"),
-                "Returns those rows beside the night before, with `change`: new, continuing or gone.",
-                ResultFunctions::changes);
+                "Returns those rows beside the night before, with `change`: new, continuing or gone.");
         extensions.injectResolutionRule(session -> new BuildDeferredPlans());
-        extensions.injectCheckRule(session -> plan -> {
-            requireOneChoiceEach(plan);
-            return BoxedUnit.UNIT;
-        });
+        new ResultBinding(prepare).install(extensions);
     }
 
     private static void inject(
@@ -72,8 +55,7 @@ final class ResultFunctions {
             Consumer<SparkSession> prepare,
             String name,
             List<String> optional,
-            String description,
-            Body body) {
+            String description) {
         extensions.injectTableFunction(TableFunction.describe(
                 name,
                 CollectionConverters.asScala(List.of("query")).toSeq(),
@@ -82,44 +64,20 @@ final class ResultFunctions {
                 arguments -> new DeferredPlan(() -> {
                     var session = SparkSession.active();
                     prepare.accept(session);
-                    var call = new ResultFunctions(session, name, CollectionConverters.asJava(arguments));
-                    return VersionCatalog.of(session)
-                            .store()
-                            .onDisk(() -> body.rows(call))
-                            .queryExecution()
-                            .analyzed();
+                    ResultCall call = new ResultFunctions(name, CollectionConverters.asJava(arguments)).call();
+                    // Messages about columns would show the mark's alias.
+                    return new SubqueryAlias(new AliasIdentifier(name), ResultBinding.planOf(call.answer(session)));
                 })));
     }
 
-    /** Each call looks for itself, and a night may publish between two looks, or between the making of two DataFrames. */
-    private static void requireOneChoiceEach(LogicalPlan plan) {
-        var runs = new HashMap<List<String>, String>();
-        for (KeptResult result : KeptResult.allIn(plan)) {
-            String first = runs.putIfAbsent(List.of(result.query(), result.asked()), result.run());
-            if (first != null && !first.equals(result.run())) {
-                throw new CodedException(
-                        ErrorCode.TABLE_CHANGED,
-                        "Another result of %s has appeared while this query was being built. Build it again, or name the nights."
-                                .formatted(result.query()));
-            }
-        }
-    }
-
-    private Dataset<Row> results() throws IOException {
-        return lookup().in(text("night")).result().rows(session);
-    }
-
-    private Dataset<Row> changes() throws IOException {
-        Optional<List<String>> key = key();
-        Optional<String> previous = text("previous");
-        ResultLookup lookup = lookup();
-        ResultLookup.Found present = lookup.in(text("night"));
-        var earlier = previous.isPresent() ? Optional.of(lookup.in(previous)) : lookup.before(present);
-        return new ResultComparison(session, present.result(), key).with(earlier.map(ResultLookup.Found::result));
-    }
-
-    private ResultLookup lookup() throws IOException {
-        return new ResultLookup(session, text("query").orElseThrow(() -> bad("query", "a query's name in quotes")));
+    private ResultCall call() {
+        return new ResultCall(
+                function,
+                text("query").orElseThrow(() -> bad("query", "a query's name in quotes")),
+                key().orElse(null),
+                text("night").orElse(null),
+                text("previous").orElse(null),
+                VersionCatalog.enclosingDefinition().map(Object::toString).orElse(null));
     }
 
     private Optional<String> text(String parameter) {
@@ -147,7 +105,9 @@ final class ResultFunctions {
     /** Empty if the argument is left out or NULL. */
     private Optional<Object> constant(String parameter) {
         Expression argument = arguments.get(parameter);
-        if (!argument.foldable() || argument.containsPattern(TreePattern.CURRENT_LIKE())) {
+        if (argument == null) {
+            return Optional.empty();
+        } else if (!argument.foldable() || argument.containsPattern(TreePattern.CURRENT_LIKE())) {
             throw bad(parameter, "a constant or a parameter");
         }
         return Optional.ofNullable(argument.eval(null));

@@ -2,9 +2,13 @@ package hypercube.gateway.sql;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.spark.sweep.Sweep;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.sql.classic.SparkSession;
 
 /**
  * {@code SWEEP (VALUES ...)} in front of a query, which is what {@code --sweep} sends. As a part of the text it is audited,
@@ -32,6 +36,11 @@ public record SweepClause(String values, String query) {
             }
         }
         throw new CodedException(ErrorCode.BAD_SQL, "The bracket after SWEEP is never closed.");
+    }
+
+    List<String> parameters(SparkSession session) {
+        return session.withActive(() -> Sweep.parametersOf(
+                Failable.get(() -> session.sessionState().sqlParser().parseQuery(values))));
     }
 
     public String text() {

@@ -15,6 +15,7 @@ import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.night.NamedNights;
 import hypercube.store.Backup;
 import hypercube.store.Store;
+import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +76,11 @@ class ResultsTest {
         night("a", Map.of("ada/x", "SELECT 2 n", "ada/y", FAILING));
         assertEquals("2", rows("FROM results('ada/x')"));
         assertEquals("1", rows("FROM results('ada/x', night => 'b')"));
-        assertEquals("10", rows("FROM results('ada/y')"));
+        assertFails(
+                "ada/y failed in the night a. Resume that night, or ask for the older result with night => 'b'",
+                "FROM results('ada/y')");
+        assertFails("ada/y failed in the night a", "FROM result_changes('ada/y')");
+        assertEquals("10", rows("FROM results('ada/y', night => 'b')"));
         assertEquals("2,2", rows("""
                 WITH x(m) AS (FROM results('ada/x'))
                 SELECT r.k, results.n FROM results('ada/x') r(k), results('ada/x') results WHERE k IN (FROM x)"""));
@@ -86,6 +91,142 @@ class ResultsTest {
 
         night("b", Map.of("ada/x", "SELECT 1 n"));
         assertEquals("2", rows("FROM results('ada/x')"), "a resumed night keeps its place");
+        assertEquals(
+                "a,failed,null b,complete,1",
+                rows(session.sql("CALL list_results(query => 'ada/y')").select("night", "status", "result_rows")));
+
+        night("c", Map.of("ada/z", "FROM results('ada/y')", "ada/w", "FROM results('ada/x')"));
+        assertEquals(
+                "failed", rows(session.sql("CALL list_results('c', 'ada/z')").select("status")));
+        assertEquals("2", rows("FROM results('ada/x')"), "a query that a night lacks keeps its result");
+    }
+
+    @Test
+    void aDataFrameReadsTheResultOfTheNightThatNamesItsView() {
+        var own = session.newSession();
+        night("one", Map.of("mules", "FROM range(1)"));
+        own.sql("FROM result_changes('mules')")
+                .where("change = 'new'")
+                .select("id")
+                .createOrReplaceTempView("alerts");
+        own.sql("SELECT id + 10 AS n FROM alerts").createOrReplaceTempView("outer_alerts");
+        for (int day = 2; day <= 3; day++) {
+            night(
+                    own,
+                    "day" + day,
+                    Map.of(
+                            "mules", "FROM range(%d)".formatted(day),
+                            "a", "SELECT x.id FROM alerts x JOIN alerts y USING (id)",
+                            "b", "SELECT (SELECT max(n) FROM outer_alerts)"));
+            assertEquals(
+                    List.of("" + (day - 1), "" + (day + 9)),
+                    List.of(rows("FROM results('a')"), rows("FROM results('b')")));
+        }
+        assertEquals("2", rows(own.sql("FROM alerts")));
+
+        var errors = errorsIn(night(own, "other", Map.of("mules", "SELECT 'x' AS id", "a", "FROM alerts")));
+        assertTrue(errors.get("a").contains("Build it again"), errors.toString());
+    }
+
+    @Test
+    void aBackTestIsNotTheNightBefore() throws IOException {
+        String mules = "SELECT src FROM pay WHERE src >= :low";
+        load("1,1\n");
+        long old = night("first", Map.of("other", "SELECT 1")).get("version").asLong();
+        load("2,1\n3,1\n");
+        night("monday", Map.of("q", mules.replace(":low", "3")));
+        night("sweep", Map.of("q", "SWEEP (VALUES (1), (2) AS p(low)) " + mules));
+        assertFails("night => 'monday'", "FROM result_changes('q')");
+        var past = session.newSession();
+        past.conf().set(VersionCatalog.VERSION, old);
+        night(past, "past", Map.of("q", mules.replace(":low", "1")));
+        assertFails("night => 'monday'", "FROM result_changes('q')");
+        night("delta", Map.of("q", "SINCE VERSION %d %s".formatted(old + 1, mules.replace(":low", "3"))));
+        session.sql("CALL drop_night('first')");
+        assertEquals("", rows("CALL expire_nights(keep => 3)"));
+
+        night("tuesday", Map.of("q", mules.replace(":low", "2")));
+        assertEquals("2,new 3,continuing", rows("FROM result_changes('q')"));
+        assertEquals("delta,admin past,admin sweep,admin", rows("CALL expire_nights(keep => 1)"));
+        assertEquals("2,new 3,continuing", rows("FROM result_changes('q')"));
+
+        night("again", Map.of("q", "SWEEP (VALUES (1), (2) AS p(low)) " + mules));
+        night("wednesday", Map.of("reader", "FROM results('q')"));
+        assertEquals("2 3", rows("FROM results('reader')"));
+    }
+
+    @Test
+    void eachRowOfASweepReadsItsOwnRowsOfAChain() {
+        String sweep = "SWEEP (VALUES (1, 'a'), (3, NULL), (9, 'a') AS p(low, word)) ";
+        String mules = "SELECT id FROM range(4) WHERE id >= :low";
+        night("monday", Map.of("mules", mules.replace(":low", "2")));
+        session.sql("CREATE OR REPLACE VIEW swept_mules AS FROM results('mules')");
+        var queries = Map.of(
+                "mules", sweep + mules,
+                "count", sweep + "SELECT count(*) AS n FROM swept_mules JOIN range(9) USING (id)",
+                "third", sweep + "SELECT n + :low AS m FROM results('count')",
+                "changes", sweep + "SELECT * FROM result_changes('mules') WHERE change <> 'continuing'",
+                "twice", "SWEEP (VALUES (1), (1) AS p(low)) FROM results('mules')");
+        assertEquals("[twice]", errorsIn(night("sweep", queries)).keySet().toString());
+        assertEquals("1,a,3 3,null,1 9,a,0", rows("FROM results('count')"));
+        assertEquals("1,a,4 3,null,4 9,a,9", rows("FROM results('third')"));
+        assertEquals("1,a,1,new 3,null,2,gone 9,a,2,gone 9,a,3,gone", rows("FROM results('changes')"));
+        assertFails("another sweep's parameters", sweep + "SELECT id FROM results('mules')");
+
+        night("next", Map.of("mules", sweep + "SELECT id FROM range(4) WHERE id >= :low - 1"));
+        assertEquals(
+                "1,a,0,new 3,null,2,new",
+                rows("SELECT * FROM result_changes('mules', 'id') WHERE change <> 'continuing'"));
+    }
+
+    @Test
+    void aChainUnderSinceTakesTheFirstQuerysRowsAsNew() {
+        session.sql("CREATE TABLE holder AS SELECT id FROM range(9)");
+        session.sql("CREATE TABLE edge AS FROM VALUES (1L, 2L), (2, 3), (4, 5), (5, 6), (6, 4) t(src, dst)");
+        String rings = "SELECT accounts[0] AS id FROM rings(TABLE(edge), 'src', 'dst')";
+        long before = night("monday", Map.of("rings", rings, "watched", "SELECT 3L AS id"))
+                .get("version")
+                .asLong();
+        session.sql("INSERT INTO edge VALUES (3, 1)");
+        var queries = new TreeMap<>(Map.of(
+                "rings", rings,
+                "joined", "SELECT id FROM results('rings') JOIN holder USING (id)",
+                "changes", "SELECT id FROM result_changes('rings') JOIN holder USING (id) WHERE change = 'new'",
+                "tested", "SELECT id FROM holder WHERE id IN (FROM results('rings'))",
+                "grouped",
+                        "SELECT id FROM results('rings') JOIN (SELECT src FROM edge GROUP BY src HAVING count(*) > 0) ON src = id",
+                "traced",
+                        "SELECT accounts[0] FROM paths(TABLE(edge), 'src', 'dst', 2, 2, from => TABLE(FROM results('rings')))",
+                "through",
+                        "SELECT accounts[0] FROM rings(TABLE(edge), 'src', 'dst', through => TABLE(FROM results('rings')))",
+                "old", "SELECT dst FROM edge JOIN results('watched') ON id = src"));
+        var working = List.copyOf(queries.keySet());
+        queries.put("x/missing", "SELECT * FROM holder WHERE id NOT IN (FROM results('rings'))");
+        queries.put("x/outer", "FROM holder LEFT JOIN results('rings') USING (id)");
+        queries.put("x/pairs", "FROM results('rings') JOIN results('joined') USING (id)");
+        queries.replaceAll((name, sql) -> "SINCE VERSION " + before + " " + sql);
+        Map<String, String> errors = errorsIn(night("tuesday", queries));
+        assertEquals("[x/missing, x/outer, x/pairs]", errors.keySet().toString(), errors.toString());
+        errors.values().forEach(message -> assertTrue(message.contains("UNCLEAR_SINCE"), message));
+        working.forEach(name -> assertEquals("1", rows("FROM results('%s')".formatted(name)), name));
+
+        night("whole", Map.of("rings", rings));
+        assertFails("both old and new rows", queries.get("joined"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT DATE '1582-10-10' v                             | v = DATE '1582-10-10'
+            SELECT TIMESTAMP '1582-10-10 01:00:00' v               | v <= TIMESTAMP '1582-10-10 01:00:00' AND v > TIMESTAMP '1582-10-06'
+            SELECT CAST(X'FF' AS STRING) v                         | v = CAST(X'FF' AS STRING)
+            SELECT -0d v                                           | v = 0d
+            SELECT named_struct('a', 1, 'A', 2) v                  | to_json(v) LIKE '%2%'
+            SELECT id, parse_json(j) v FROM VALUES (1, '7'), (2, '[]') t(id, j) | CASE WHEN id = 1 THEN v::INT = 7 END
+            SELECT id FROM range(100000)                           | id = 99999
+            """)
+    void aResultIsScannedAsATableIs(String query, String condition) {
+        assertEquals(Map.of(), errorsIn(night("n", Map.of("q", query))));
+        assertEquals("1", rows("SELECT count(*) FROM results('q') WHERE " + condition));
     }
 
     @Test
@@ -124,6 +265,12 @@ class ResultsTest {
             VALUES (1d), (2d), (2.5d) t(k)          | VALUES (1) t(k)                        | NULL | 1,continuing 2,gone null,gone
             VALUES (1), (2) t(k)                    | VALUES ('1'), ('x') t(k)               | NULL | 1,continuing 2,gone x,new
             VALUES ('1'), ('x') t(k)                | VALUES (1) t(k)                        | NULL | 1,continuing null,gone
+            SELECT array(7, 8) k                    | VALUES (array('007', '8')), (array('A', '8')), (array('7', '8')) t(k) | NULL | ArraySeq(007, 8),new ArraySeq(7, 8),continuing ArraySeq(A, 8),new
+            VALUES (array(struct('007' a))), (array(struct('x' a))) t(k) | SELECT array(struct(7 a)) k | NULL | ArraySeq([7]),new null,gone null,gone
+            SELECT map(7, 7) k                      | VALUES (map('7', '07')), (map('7', '7')) t(k) | NULL | Map(7 -> 07),new Map(7 -> 7),continuing
+            VALUES (map('x', 1)), (map('7', 1)) t(k) | SELECT map(7, 1) k                    | NULL | Map(7 -> 1),continuing null,gone
+            SELECT k::DECIMAL(38, 0) k FROM VALUES (1), (1e30BD) t(k) | SELECT k::DECIMAL(38, 18) k FROM VALUES (1), (1.25) t(k) | NULL | 1.000000000000000000,continuing 1.250000000000000000,new null,gone
+            VALUES (9007199254740993L), (2L) t(k)   | VALUES (9007199254740992d), (2d) t(k)  | NULL | 2.0,continuing 9.007199254740992E15,new null,gone
             SELECT 1 k, array(1) v                  | SELECT 2 k, DATE'2026-03-02' v         | 'k'  | 1,null,gone 2,2026-03-02,new
             SELECT 1 `a.b`, 2 c0, 3 change, NULL n  | SELECT 1 `a.b`, 4 c0, 5 change, NULL n | array('a.b', 'n') | 1,4,5,null,continuing
             """)
@@ -175,18 +322,22 @@ class ResultsTest {
     }
 
     @Test
-    void aQueryKeepsItsResultWhileNightsComeAndExpire() {
+    void aQueryThatHasBegunKeepsItsResultAndADataFrameFollows() {
         night("one", Map.of("q", "SELECT 1 n"));
         Dataset<Row> built = session.sql("FROM results('q')");
+        built.queryExecution().executedPlan();
+        Dataset<Row> unrun = session.sql("FROM results('q')");
         session.sql("CALL drop_night('one')");
         assertTrue(failureOf("FROM results('q')").message().contains("RESULT_NOT_FOUND"));
         night("one", Map.of("q", "SELECT 2 n"));
         assertEquals("1", rows(built));
+        assertEquals("2", rows(unrun));
         var mixed = assertThrows(CodedException.class, () -> built.union(session.sql("FROM results('q')")));
         assertEquals(ErrorCode.TABLE_CHANGED, mixed.code());
 
         session.sql("CALL expire_nights(keep => 1, grace_hours => 0)");
-        assertThrows(Exception.class, () -> built.where("n > 0").collectAsList());
+        assertThrows(Exception.class, built::collectAsList);
+        assertEquals("2", rows(built.where("n > 0")));
         assertEquals("2", rows("FROM results('q')"));
     }
 
@@ -198,10 +349,25 @@ class ResultsTest {
         night("n4", Map.of("a", "SELECT 4", "b", FAILING));
         night("n5", Map.of("a", "SELECT 5", "b", "SELECT 5"));
         assertEquals("", rows("CALL expire_nights(keep => 1, older_than_hours => 1)"));
-        assertEquals("n1,admin n3,admin", rows("CALL expire_nights(keep => 1)"));
+        assertEquals("n3,admin", rows("CALL expire_nights(keep => 1)"));
+        assertEquals("1", rows("FROM results('retired')"));
+        assertFails("in the night n3, which has expired", "FROM result_changes('a', night => 'n4')");
         assertEquals(5, foldersOfNights().size());
         assertEquals("", rows("CALL expire_nights(keep => 1, grace_hours => 0)"));
-        assertEquals(3, foldersOfNights().size());
+        assertEquals(4, foldersOfNights().size());
+    }
+
+    @Test
+    void expiryMakesNoAlertNew() {
+        for (int day = 1; day <= 5; day++) {
+            night("n" + day, Map.of("daily", day == 3 ? FAILING : "SELECT 1 k"));
+        }
+        assertEquals("n1,admin", rows("CALL expire_nights(keep => 3, grace_hours => 0)"));
+        night("n3", Map.of("daily", "SELECT 1 k"));
+        assertEquals("1,continuing", rows("FROM result_changes('daily', night => 'n3')"));
+        assertFails("n1, which has expired", "FROM result_changes('daily', night => 'n2')");
+        session.sql("CALL drop_night('n2')");
+        assertFails("n1, which has expired", "FROM result_changes('daily', night => 'n3')");
     }
 
     @Test
@@ -338,7 +504,16 @@ class ResultsTest {
         assertEquals("3", rows(own.sql("FROM trace")));
     }
 
+    private static void assertFails(String words, String sql) {
+        String message = failureOf(sql).message();
+        assertTrue(message.contains(words), message);
+    }
+
     private static JsonNode night(String name, Map<String, String> queries) {
+        return night(session, name, queries);
+    }
+
+    private static JsonNode night(SparkSession session, String name, Map<String, String> queries) {
         var arguments = Map.<String, Object>of("queries", Json.write(queries), "name", name);
         return Json.read(
                 session.sql("CALL night(:queries, name => :name)", arguments)

@@ -2,6 +2,8 @@ package hypercube.spark.sweep
 
 import java.util.Locale
 
+import scala.jdk.CollectionConverters._
+
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.fixes.PastedParameter
 import org.apache.spark.sql.AnalysisException
@@ -27,10 +29,12 @@ import org.apache.spark.sql.types.NullType
  * A parameter that may be a column is one: the query is joined laterally to the table, so Spark does once all that does not
  * depend on it. One that must be a constant, as the `tolerance` of `rings`, is pasted, and the query is repeated for its values.
  *
+ * @param text the table as it was written
  * @param values the parsed table
  * @param sample the query with the values of some row, for the guards. The others differ from it only in constants
  */
-final case class Sweep(values: LogicalPlan, sample: LogicalPlan, parser: Sweep.Parser) extends UnresolvedLeafNode {
+final case class Sweep(text: String, values: LogicalPlan, sample: LogicalPlan, parser: Sweep.Parser)
+    extends UnresolvedLeafNode {
   override protected def stringArgs: Iterator[Any] = Iterator.empty
 }
 
@@ -43,19 +47,21 @@ object Sweep {
     def parse(values: Map[String, Expression]): LogicalPlan
   }
 
-  def of(values: LogicalPlan, parser: Parser): Sweep = {
+  def of(text: String, values: LogicalPlan, parser: Parser): Sweep = {
     val table = tableOf(values)
-    Sweep(values, parser.parse(constants(table, table.data.head, table.output.indices)), parser)
+    Sweep(text, values, parser.parse(constants(table, table.data.head, table.output.indices)), parser)
   }
+
+  def parametersOf(values: LogicalPlan): java.util.List[String] = tableOf(values).output.map(_.name).asJava
 
   /** A resolution rule. */
   final class Expand extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.resolveOperators { case sweep: Sweep =>
-      new Expansion(tableOf(sweep.values), sweep.parser).plan
+      new Expansion(sweep.text, tableOf(sweep.values), sweep.parser).plan
     }
   }
 
-  private final class Expansion(table: LocalRelation, parser: Parser) {
+  private final class Expansion(text: String, table: LocalRelation, parser: Parser) {
     private val all = table.output.indices
 
     def plan: LogicalPlan = {
@@ -97,7 +103,9 @@ object Sweep {
       val join =
         if (columns.isEmpty) Join(own, query, Inner, None, JoinHint.NONE)
         else LateralJoin(SubqueryAlias(Table, hidden(own)), LateralSubquery(query), Inner, None)
-      val whole = analysed(Project(Seq(UnresolvedStar(None)), join))
+      val pasted = all.diff(columns).map(column => table.output(column).name -> valueOf(table, rows.head, column))
+      val whole = new SweptRow(text, table.output.map(_.name), pasted.toMap, isRepeated = rows.size > 1)
+        .during(analysed(Project(Seq(UnresolvedStar(None)), join)))
       val (parameters, answers) = whole.output.splitAt(all.size)
       val named = parameters.lazyZip(table.output).map((column, own) => Alias(column, own.name)()) ++ answers
       for (twice <- answers.find(column => table.output.exists(_.name.equalsIgnoreCase(column.name))))
@@ -162,6 +170,6 @@ object Sweep {
 
   private def analysed(plan: LogicalPlan): LogicalPlan = SparkSession.active.sessionState.executePlan(plan).analyzed
 
-  private def refuse(reason: String): Nothing =
+  private[sweep] def refuse(reason: String): Nothing =
     throw new CodedException(ErrorCode.BAD_SQL, s"The sweep cannot run: $reason.")
 }

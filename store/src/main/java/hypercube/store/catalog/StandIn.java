@@ -13,10 +13,10 @@ import scala.collection.immutable.List$;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Puts one plan in the place of another, to whose columns other operators refer already. */
-final class StandIn {
+public final class StandIn {
     private StandIn() {}
 
-    static LogicalPlan of(LogicalPlan original, LogicalPlan replacement) {
+    public static LogicalPlan of(LogicalPlan original, LogicalPlan replacement) {
         List<NamedExpression> columns = new ArrayList<>();
         for (int at = 0; at < replacement.output().size(); at++) {
             Attribute column = original.output().apply(at);

@@ -63,6 +63,11 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
         return Map.of(prefix, catalog.getName(), prefix + ".root", root, "spark.sql.defaultCatalog", NAME);
     }
 
+    /** The stored view or function whose text this thread is analysing. The names in that text are its owner's. */
+    public static Optional<TableName> enclosingDefinition() {
+        return StoredView.enclosing();
+    }
+
     public static VersionCatalog of(SparkSession session) {
         return (VersionCatalog)
                 session.withActive(() -> session.sessionState().catalogManager().catalog(NAME));
