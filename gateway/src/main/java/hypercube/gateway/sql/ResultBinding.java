@@ -73,7 +73,12 @@ final class ResultBinding {
         ResultMark fresh = call.answer(SparkSession.active());
         boolean fits = DataType$.MODULE$.equalsIgnoreNullability(
                 fresh.rows().schema(), old.rows().schema());
-        if (fits && runsIn(fresh.rows()).equals(runsIn(old.rows()))) {
+        boolean isSame = fits && runsIn(fresh.rows()).equals(runsIn(old.rows()));
+        // A resumed night compares plans, which must not show whether a DataFrame was built before its result or after.
+        boolean isChained = GatewayNights.of(SparkSession.active())
+                .filter(night -> night.hasQuery(call.query()))
+                .isPresent();
+        if (isSame && (!isChained || old.isUnderSince())) {
             return old;
         } else if (!fits || old.isUnderSince()) {
             throw changed(call.query());

@@ -124,6 +124,12 @@ class ResultsTest {
         }
         assertEquals("2", rows(own.sql("FROM alerts")));
 
+        for (int run = 0; run < 2; run++) {
+            own.sql("FROM results('mules')").createOrReplaceTempView("rebuilt");
+            assertEquals(
+                    Map.of(), errorsIn(night(own, "resumed", Map.of("mules", "FROM range(4)", "c", "FROM rebuilt"))));
+        }
+
         var errors = errorsIn(night(own, "other", Map.of("mules", "SELECT 'x' AS id", "a", "FROM alerts")));
         assertTrue(errors.get("a").contains("Build it again"), errors.toString());
     }
