@@ -4,7 +4,6 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import com.google.common.collect.AbstractIterator;
-import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.table.ParquetReaderFactories;
 import java.io.Serializable;
 import java.util.Set;
@@ -61,13 +60,8 @@ record ResultFileFormat() implements FileFormat, Serializable {
             Seq<Filter> filters,
             Map<String, String> options,
             Configuration hadoop) {
-        PartitionReaderFactory readers = ParquetReaderFactories.of(
-                session,
-                VersionCatalog.of(session).store().snapshots(),
-                stored,
-                read,
-                constants,
-                hintsAmong(filters, stored));
+        PartitionReaderFactory readers =
+                ParquetReaderFactories.of(session, false, stored, read, constants, hintsAmong(filters, stored));
         return new Opener(
                 readers, read, options.get(FileFormat.OPTION_RETURNING_BATCH()).contains("true"));
     }

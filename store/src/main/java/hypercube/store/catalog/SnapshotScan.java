@@ -281,7 +281,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                 .toArray(Filter[]::new);
         return ParquetReaderFactories.of(
                 SparkSession.active(),
-                table.store().snapshots(),
+                table.store().snapshots().areOnHdfs(),
                 table.schema(),
                 columnsThat(name -> !table.hides(name)),
                 hiddenColumns(),

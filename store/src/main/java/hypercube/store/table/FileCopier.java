@@ -67,7 +67,7 @@ public record FileCopier(SparkSession spark, SnapshotMetadata snapshots) {
             tasks.add(new Task(sources));
         }
         PartitionReaderFactory readers = ParquetReaderFactories.of(
-                spark, snapshots, job.schema(), job.schema(), new StructType(), new Filter[0]);
+                spark, snapshots.areOnHdfs(), job.schema(), job.schema(), new StructType(), new Filter[0]);
         return JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .parallelize(tasks, Math.max(1, tasks.size()))
                 .map(task -> task.run(readers, job))

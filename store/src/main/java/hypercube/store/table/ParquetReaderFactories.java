@@ -47,18 +47,19 @@ public final class ParquetReaderFactories {
     private ParquetReaderFactories() {}
 
     /**
+     * @param isOnHdfs whether the files are known to be there, and so may be read with vectored reads
      * @param constants columns that follow those read, and whose values come with each file
      * @param hints filters by which the reader may skip row groups
      */
     public static PartitionReaderFactory of(
             SparkSession spark,
-            SnapshotMetadata snapshots,
+            boolean isOnHdfs,
             StructType stored,
             StructType read,
             StructType constants,
             Filter[] hints) {
         SQLConf tuning = spark.sessionState().conf();
-        var key = new Key(spark.sparkContext().applicationId(), snapshots.areOnHdfs(), stored, read);
+        var key = new Key(spark.sparkContext().applicationId(), isOnHdfs, stored, read);
         var strict = scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT));
         return new DamageReportingReaders(new ParquetPartitionReaderFactory(
                 tuning,

@@ -89,7 +89,7 @@ public final class SnapshotMetadata {
         this.verifier = new DataFileVerifier(disk, checksums);
     }
 
-    boolean areOnHdfs() {
+    public boolean areOnHdfs() {
         return disk.isHdfs();
     }
 
