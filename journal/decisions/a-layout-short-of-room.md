@@ -52,5 +52,5 @@ and spent 35 s on building the main table again. Now a night keeps the room that
 ## What is left
 
 - `night --explain` took 247 s in the third run. It plans the queries, and surveys those that would not be reduced, one after another.
-- One to three queries were held as runaways in each run. The one that we read is a plain join of three tables, and the slowest six were all among the first to run. The six of the full-size night were not examined.
+- One to three queries were held as runaways in each run. The one that we read is a plain join of three tables. The six of the full-size night were not examined.
 - Parts of a layout that are built while the one before still holds the heaps stay in files.

@@ -2,6 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
@@ -11,8 +12,12 @@ import hypercube.spark.layout.ClusterSize;
 import hypercube.spark.layout.LayoutDefinition;
 import hypercube.spark.layout.LayoutDesigner;
 import hypercube.spark.layout.LayoutRoom;
+import hypercube.spark.logical.scans.ScanGraph;
 import hypercube.spark.planner.QueryReducer$;
 import hypercube.spark.runtime.HypercubeSettings$;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
 import scala.util.Either;
 
 /** Too little room for a layout slows only the queries that need what it leaves out, and the night says what that is. */
@@ -102,14 +108,38 @@ class TrimmedLayoutTest {
         assertFalse(define(5_000_000, true).isRight());
     }
 
+    @Test
+    void aTrimmedTableIsBuiltAgainOnlyForAClearGain() {
+        var first = defineFor(5, 4, null);
+        assertSame(first.tables().head(), defineFor(4, 5, first).tables().head());
+        assertTrue(defineFor(1, 5, first).shortfall().get().contains("the column usual of "));
+    }
+
+    /** There is room for one of the two texts, which have so many readers. */
+    private LayoutDefinition defineFor(int usual, int rare, LayoutDefinition earlier) {
+        var readers = new ArrayList<>(Collections.nCopies(usual, queries.get("list0")));
+        readers.addAll(Collections.nCopies(rare, queries.get("report")));
+        return define(readers, 30_000_000, false, earlier).toOption().get();
+    }
+
     private int wavesOn(long scratchBytes) {
         var definition = define(scratchBytes, false).toOption().get();
         return definition.room().wavesFor(definition.size());
     }
 
     private Either<String, LayoutDefinition> define(long scratchBytes, boolean spansAFault) {
-        var query = spark.sql("SELECT max(a.memo || b.memo) FROM t a JOIN t b ON a.dst = b.src");
-        var joins = QueryReducer$.MODULE$.graphsOf(spark, query.queryExecution().optimizedPlan());
+        var query = "SELECT max(a.memo || b.memo) FROM t a JOIN t b ON a.dst = b.src";
+        return define(List.of(query), scratchBytes, spansAFault, null);
+    }
+
+    private Either<String, LayoutDefinition> define(
+            List<String> batch, long scratchBytes, boolean spansAFault, LayoutDefinition earlier) {
+        var graphs = new ArrayList<ScanGraph>();
+        for (String sql : batch) {
+            var plan = spark.sql(sql).queryExecution().optimizedPlan();
+            graphs.addAll(CollectionConverters.asJava(QueryReducer$.MODULE$.graphsOf(spark, plan)));
+        }
+        var joins = CollectionConverters.asScala(graphs).toSeq();
         return LayoutDesigner.define(
                 spark,
                 LayoutDesigner.demandOf(joins),
@@ -117,7 +147,7 @@ class TrimmedLayoutTest {
                 new LayoutRoom(
                         new ClusterSize(2, 2, 200_000, scratchBytes), Option.empty(), Option.empty(), spansAFault),
                 HypercubeSettings$.MODULE$.tuning(spark.sessionState().conf()),
-                Option.empty());
+                Option.apply(earlier));
     }
 
     private void limitTo(double part) {

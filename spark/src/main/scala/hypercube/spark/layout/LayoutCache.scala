@@ -113,7 +113,7 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   private def placedLayoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf) = {
     designing.lockInterruptibly()
     try {
-      val room = roomUnder(conf, spansAFault = !isNight(session))
+      val room = roomUnder(conf, spansAFault = !isNight(session), batchOf(session).flatMap(_.outgoingLayout))
       capacity = room.cluster
       val hasPriority = batchOf(session).forall(_.hasPriority)
       findOrDesign(session, joins, room, conf, takesAppends = asksWhatIsNew(joins)).map { case (layout, donor) =>
@@ -307,10 +307,16 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
   /**
    * The layouts' own files count as free, since a layout gives way to the next or is placed beside it by their sum. Executors
    * that a layout has just had to do without do not count.
+   *
+   * @param outgoing the batch's last layout, whose room stands although the batch's own queries now have files there
    */
-  private def roomUnder(conf: HypercubeConf, spansAFault: Boolean): LayoutRoom = {
+  private def roomUnder(
+      conf: HypercubeConf,
+      spansAFault: Boolean,
+      outgoing: Option[ClusterLayout] = None): LayoutRoom = {
     val measured = clusterSize
-    val scratchBytes = layouts.map(_.scratchBytesWithout(measured)).foldLeft(measured.scratchBytes)(_ max _)
+    val before = outgoing.map(_.definition.room.cluster.on(measured.executors).scratchBytes)
+    val scratchBytes = (layouts.map(_.scratchBytesWithout(measured)) ++ before).foldLeft(measured.scratchBytes)(_ max _)
     val executors = layouts.filter(_.lacksRoom).map(_.soundExecutors).foldLeft(measured.executors)(_ min _)
     LayoutRoom(
       measured.copy(scratchBytes = scratchBytes).on(executors),

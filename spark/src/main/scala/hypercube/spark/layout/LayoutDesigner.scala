@@ -132,7 +132,10 @@ private[spark] object LayoutDesigner {
     // A table that was trimmed gets another chance, and is taken over only if it is trimmed alike.
     val whole = surveyed(wanted)(_.serves(_))
     val fitting =
-      if (room.holds(LayoutSize.of(whole))) whole.map(_.copies) else new LayoutTrimmer(whole, demand, room).result
+      if (room.holds(LayoutSize.of(whole))) whole.map(_.copies)
+      else
+        new LayoutTrimmer(whole, demand, room).result(
+          wanted.flatMap(wish => earlier.flatMap(_.tableFor(wish))).map(_.copies))
     val trimmed = surveyed(fitting.diff(whole.map(_.copies)))(_ == _)
     val tables = fitting.flatMap(copies => (whole ++ trimmed).find(_.copies == copies))
     Either.cond(

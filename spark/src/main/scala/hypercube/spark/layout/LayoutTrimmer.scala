@@ -18,14 +18,22 @@ private[layout] final class LayoutTrimmer(whole: Seq[LaidOutTable], demand: Layo
 
   private lazy val fitted: Vector[Kept] = trim(tables.map(_.whole), Nil)
 
-  /** What is left of each table, without those of which nothing is. */
-  def result: Seq[TableCopies] = fitted.filter(_.copies > 0).map(_.asCopies)
+  /**
+   * What is left of each table, without those of which nothing is.
+   *
+   * @param laidOut some of the tables as they are built already. They are cut no other way unless that is far better
+   */
+  def result(laidOut: Seq[TableCopies]): Seq[TableCopies] = {
+    def start(table: Table) = if (laidOut.exists(_.table == table.wish.table)) table.keptAs(laidOut) else table.whole
+    val continued = trim(tables.map(start), Nil)
+    (if (isFarBetter(continued)) fitted else continued).filter(_.copies > 0).map(_.asCopies)
+  }
 
   /** Whether the result would slow far fewer queries than these copies of the same tables do. */
-  def isFarBetterThan(present: Seq[TableCopies]): Boolean = {
-    val slowedNow = tables.map(_.keptAs(present).slowedQueries).sum
-    fitted.map(_.slowedQueries).sum < slowedNow * WorthBuildingAgain
-  }
+  def isFarBetterThan(present: Seq[TableCopies]): Boolean = isFarBetter(tables.map(_.keptAs(present)))
+
+  private def isFarBetter(other: Seq[Kept]): Boolean =
+    fitted.map(_.slowedQueries).sum < other.map(_.slowedQueries).sum * WorthBuildingAgain
 
   /** @param made the cuts so far, each with its table's number, and the latest first */
   @tailrec private def trim(kept: Vector[Kept], made: List[(Int, Cut)]): Vector[Kept] = {
