@@ -198,6 +198,31 @@ class ChangesTest {
         assertEquals("[0,1] [7,1]", rowsByVersion());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MERGE INTO t USING (%s) s",
+                "WITH s AS (%s) MERGE INTO t USING s",
+                "MERGE INTO IDENTIFIER('t') t USING (%s) s"
+            })
+    void aMergeKeepsARowThatItLeavesAloneOnceHoweverManyPartnersItHas(String start) {
+        String merge = start.formatted("SELECT id % 10 + 4 AS id FROM range(0, 30, 1, 3)") + " ON t.id = s.id";
+        rows(merge + " WHEN NOT MATCHED BY SOURCE AND t.id < 2 THEN DELETE");
+        assertEquals("[10,65]", rows("SELECT count(*), sum(id) FROM t"));
+        rows(merge + " WHEN NOT MATCHED THEN INSERT (id, note) VALUES (s.id, 'new')"
+                + " WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = 'alone'");
+        assertEquals("[alone,2] [new,6] [old,8]", rows("SELECT note, count(*) FROM t GROUP BY note"));
+    }
+
+    @Test
+    void aMergeMayReadAView() {
+        rows("CREATE VIEW early AS SELECT id FROM t WHERE day = 0");
+        rows("MERGE INTO t USING early s ON t.id = s.id WHEN MATCHED THEN UPDATE SET note = 'early'");
+        rows("WITH s AS (FROM early LIMIT 3) MERGE INTO t USING (FROM s) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+        rows("DROP VIEW early");
+        assertEquals("[early,1] [old,8]", rows("SELECT note, count(*) FROM t GROUP BY note"));
+    }
+
     /** The function chooses other rows each time that the subquery is computed. */
     @Test
     void aSubqueryThatChoosesItsRowsChoosesOnce() {

@@ -40,6 +40,8 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         extensions.injectHintResolutionRule(session -> new HiddenColumnRules.RefuseAssignments());
         extensions.injectResolutionRule(session -> new HiddenColumnRules.RewriteAtOnce());
         extensions.injectPostHocResolutionRule(session -> new FileSearchRule());
+        extensions.injectHintResolutionRule(session -> new UnchangedMatches.NumberRows());
+        extensions.injectPostHocResolutionRule(session -> new UnchangedMatches.KeepOnePair());
         extensions.injectPostHocResolutionRule(session -> new RefreshViewsForSince());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;

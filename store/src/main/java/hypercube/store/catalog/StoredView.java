@@ -22,7 +22,9 @@ import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.rules.UnknownRuleId$;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -30,6 +32,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
+import scala.PartialFunction;
 import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
@@ -183,7 +186,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
     private static final class Expansion extends Rule<LogicalPlan> {
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
-            return plan.resolveOperatorsUp(new AbstractPartialFunction<>() {
+            PartialFunction<LogicalPlan, LogicalPlan> expansion = new AbstractPartialFunction<>() {
                 @Override
                 public boolean isDefinedAt(LogicalPlan operator) {
                     return operator instanceof DataSourceV2Relation relation && relation.table() instanceof StoredView;
@@ -194,7 +197,11 @@ record StoredView(String name, Map<String, String> properties, StructType schema
                     var view = (StoredView) ((DataSourceV2Relation) relation).table();
                     return StandIn.of(relation, inReadersNames(view.plan.get()));
                 }
-            });
+            };
+            // Spark has by now copied a MERGE's source into a subquery, which it will not analyse again.
+            return plan instanceof ReplaceData
+                    ? plan.resolveOperatorsUpWithSubqueriesAndPruning(any -> true, UnknownRuleId$.MODULE$, expansion)
+                    : plan.resolveOperatorsUp(expansion);
         }
     }
 }
