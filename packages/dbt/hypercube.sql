@@ -1,9 +1,21 @@
 {# Keeps dbt-spark from altering values or dropping tables at a hypercube gateway. Copy it into your project's macros/. #}
 
-{# dbt-spark turns ANSI mode off before each statement, by these settings. Every command that builds first lists tables. #}
+{# Every command that builds lists tables first. dbt-spark turns ANSI mode off before each statement, by these settings. #}
 {% macro spark__list_relations_without_caching(relation) %}
-  {% do adapter.config.credentials.server_side_parameters.update({'spark.sql.ansi.enabled': 'true'}) %}
+  {% set settings = adapter.config.credentials.server_side_parameters %}
+  {% if settings.get('spark.sql.ansi.enabled') != 'true' %}
+    {% do settings.update({'spark.sql.ansi.enabled': 'true'}) %}
+    {% do run_query('create or replace temporary view session_in_which_dbt_began as select 1') %}
+  {% endif %}
   {{ return(dbt.spark__list_relations_without_caching(relation)) }}
+{% endmacro %}
+
+{# After a failover, dbt-spark would go on in a new session, which lacks whatever the hooks have set. #}
+{% macro run_hooks(hooks, inside_transaction=True) %}
+  {% if execute and adapter.config.credentials.server_side_parameters.get('spark.sql.ansi.enabled') == 'true' %}
+    {% do run_query('describe session_in_which_dbt_began') %}
+  {% endif %}
+  {{ return(dbt.run_hooks(hooks, inside_transaction)) }}
 {% endmacro %}
 
 {# dbt-spark drops an incremental model before a full refresh, but replaces a table in one version. #}

@@ -52,6 +52,14 @@ def test_an_incremental_model_keeps_its_rows(dbt, rows, tmp_path):
     assert rows("days") == [(7,)]
 
 
+def test_no_model_is_built_in_another_session_than_the_runs(dbt, tmp_path):
+    """The first model leaves the session as a new one would be."""
+    hook = "{{ config(materialized='table', pre_hook='drop view session_in_which_dbt_began') }}"
+    (tmp_path / "models/a_first.sql").write_text(f"{hook} select 1 as n")
+    (tmp_path / "models/b_second.sql").write_text("{{ config(materialized='table') }} select 1 as n")
+    assert "PASS=0 WARN=0 ERROR=2" in (output := dbt("run")), output
+
+
 def test_a_listing_spells_its_schema_as_it_was_asked(admin):
     for schema in "public", "hypercube.public", "`hypercube`.`public`":
         listed = admin.sql(f"/* in 😀 */ show table extended in {schema} like 'edges' -- like").collect()
