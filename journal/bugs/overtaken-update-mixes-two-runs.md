@@ -6,7 +6,7 @@
 
 **Cause.** A statement without a subquery kept the files of its first run, and ran again over the appended files alone. Nothing asked whether its expressions meant the same the second time.
 
-**Fix.** The files are kept only if the plan is deterministic, and uses no stored function, variable or current time. A text such as `'now'` that is cast to a time counts too. Any other statement runs again whole.
+**Fix.** The files are kept only if the plan is deterministic, and uses no stored function, variable or current time. A text such as `'now'` that is cast to a time counts too, also inside `to_timestamp`, which a second tester found missing. Any other statement runs again whole.
 The statement is parsed once, so its literals are the same in each run.
 
 **Test.** `StatementRacesTest.anOvertakenUpdateGivesWhatOneRunWould` and `ChangesTest.anOvertakenUpdateCallsOneDefinitionOfItsFunction`.

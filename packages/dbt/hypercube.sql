@@ -1,13 +1,16 @@
 {# Keeps dbt-spark from altering values or dropping tables at a hypercube gateway. Copy it into your project's macros/. #}
 
-{# Every command that builds lists tables first. dbt-spark turns ANSI mode off before each statement, by these settings. #}
-{% macro spark__list_relations_without_caching(relation) %}
-  {% set settings = adapter.config.credentials.server_side_parameters %}
-  {% if settings.get('spark.sql.ansi.enabled') != 'true' %}
-    {% do settings.update({'spark.sql.ansi.enabled': 'true'}) %}
-    {% do run_query('create or replace temporary view session_in_which_dbt_began as select 1') %}
-  {% endif %}
-  {{ return(dbt.spark__list_relations_without_caching(relation)) }}
+{# dbt-spark turns ANSI mode off before each statement, by these settings. #}
+{% macro statement(name=None, fetch_result=False, auto_begin=True, language='sql') %}
+  {%- if execute -%}
+    {%- set settings = adapter.config.credentials.server_side_parameters -%}
+    {%- if settings.get('spark.sql.ansi.enabled') != 'true' -%}
+      {%- do adapter.execute('create or replace temporary view session_in_which_dbt_began as select 1') -%}
+      {%- do settings.update({'spark.sql.ansi.enabled': 'true'}) -%}
+    {%- endif -%}
+    {%- set code = caller() -%}
+    {%- call dbt.statement(name, fetch_result, auto_begin, language) -%}{{ code }}{%- endcall -%}
+  {%- endif -%}
 {% endmacro %}
 
 {# After a failover, dbt-spark would go on in a new session, which lacks whatever the hooks have set. #}

@@ -60,6 +60,13 @@ def test_no_model_is_built_in_another_session_than_the_runs(dbt, tmp_path):
     assert "PASS=0 WARN=0 ERROR=2" in (output := dbt("run")), output
 
 
+def test_an_operation_has_ansi_mode_too(dbt, tmp_path):
+    sql = "create table converted as select int('x') as n"
+    operation = '{% macro convert() %}{% do run_query("' + sql + '") %}{% endmacro %}'
+    (tmp_path / "macros/convert.sql").write_text(operation)
+    assert "CAST_INVALID_INPUT" in (output := dbt("run-operation", "convert")), output
+
+
 def test_a_listing_spells_its_schema_as_it_was_asked(admin):
     for schema in "public", "hypercube.public", "`hypercube`.`public`":
         listed = admin.sql(f"/* in 😀 */ show table extended in {schema} like 'edges' -- like").collect()

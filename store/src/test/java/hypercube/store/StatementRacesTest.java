@@ -68,7 +68,8 @@ class StatementRacesTest {
                 "monotonically_increasing_id(); 3",
                 "rand(7) * 1e9; 3",
                 "unix_micros(current_timestamp()) % 1000000000; 1",
-                "unix_micros(CAST('now' AS TIMESTAMP)) % 1000000000; 1"
+                "unix_micros(CAST('now' AS TIMESTAMP)) % 1000000000; 1",
+                "unix_micros(to_timestamp('now')) % 1000000000; 1"
             })
     void anOvertakenUpdateGivesWhatOneRunWould(String value, int distinct) {
         race(

@@ -123,6 +123,9 @@ class ChangesTest {
         assertEquals(
                 "[20,17] [21,2.5] [22,0.125] [23,A18] [24,null] [25,2026-03-01] [26,2026-03-01 10:00:00]",
                 rows("SELECT id, note FROM t WHERE id >= 20"));
+        rows("INSERT INTO t BY NAME VALUES (17, 30), (2.5, 31) AS v(note, id)");
+        rows("WITH unused AS (SELECT 1) INSERT INTO t VALUES (32, 3, 17), (33, 3, 2.5)");
+        assertEquals("[17] [2.5]", rows("SELECT DISTINCT note FROM t WHERE id >= 30"));
         assertRefused(ErrorCode.BAD_SQL, "safely", "INSERT INTO t VALUES (1, 1, array(1)), (2, 2, array(2))");
     }
 

@@ -4,7 +4,7 @@ import hypercube.spark.logical.TableSnapshot
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.analysis.{UnresolvedAttribute, UnresolvedInlineTable}
 import org.apache.spark.sql.catalyst.expressions.{Cast, Expression}
-import org.apache.spark.sql.catalyst.plans.logical.{InsertIntoStatement, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{InsertIntoStatement, LogicalPlan, SubqueryAlias, WithCTE}
 import org.apache.spark.sql.types.StringType
 
 /**
@@ -14,27 +14,36 @@ import org.apache.spark.sql.types.StringType
 private object InsertedTexts extends SQLConfHelper {
 
   /** Keeps Spark from computing the list before the table is known. A bare name may be DEFAULT, which Spark must find. */
-  def deferred(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
-    case insert @ InsertIntoStatement(_, _, _, list: UnresolvedInlineTable, _, _, false) if list.rows.size > 1 =>
-      insert.withNewChildren(Seq(list.mapExpressions {
-        case cell @ (_: UnresolvedAttribute | _: UnmendedCell) => cell
-        case cell => UnmendedCell(cell)
-      }))
+  def deferred(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp { case insert: InsertIntoStatement =>
+    withList(insert)(_.mapExpressions {
+      case cell @ (_: UnresolvedAttribute | _: UnmendedCell) => cell
+      case cell => UnmendedCell(cell)
+    })
   }
 
   def cast(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
-    case insert @ InsertIntoStatement(table, _, names, list: UnresolvedInlineTable, _, _, false)
-        if TableSnapshot.statedRows(table).isDefined =>
-      val texts = table.output.filter(_.dataType == StringType).map(_.name)
-      val isText = (if (names.isEmpty) table.output.map(_.name) else names).map { name =>
-        texts.exists(conf.resolver(_, name))
+    case insert: InsertIntoStatement if TableSnapshot.statedRows(insert.table).isDefined =>
+      val texts = insert.table.output.filter(_.dataType == StringType).map(_.name)
+      withList(insert) { list =>
+        val targets =
+          if (insert.byName) list.names
+          else if (insert.userSpecifiedCols.nonEmpty) insert.userSpecifiedCols
+          else insert.table.output.map(_.name)
+        val isText = targets.map(name => texts.exists(conf.resolver(_, name))).toVector
+        val cast = list.copy(rows = list.rows.map(_.zipWithIndex.map { case (cell, at) =>
+          if (isText.lift(at).contains(true)) asText(cell) else cell
+        }))
+        cast.copyTagsFrom(list)
+        cast
       }
-      val rows = list.rows.map(_.zipWithIndex.map { case (cell, at) =>
-        if (isText.lift(at).contains(true)) asText(cell) else cell
-      })
-      val cast = list.copy(rows = rows)
-      cast.copyTagsFrom(list)
-      insert.withNewChildren(Seq(cast))
+  }
+
+  /** Changes the list of several rows that is all of the statement's query. */
+  private def withList(plan: LogicalPlan)(change: UnresolvedInlineTable => LogicalPlan): LogicalPlan = plan match {
+    case list: UnresolvedInlineTable if list.rows.size > 1 => change(list)
+    case _: InsertIntoStatement | _: SubqueryAlias => plan.mapChildren(withList(_)(change))
+    case named: WithCTE => named.withNewPlan(withList(named.plan)(change))
+    case _ => plan
   }
 
   private def asText(cell: Expression): Expression = cell match {

@@ -10,6 +10,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.expressions.MetadataAttribute;
+import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
 import org.apache.spark.sql.catalyst.optimizer.SpecialDatetimeValues;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Transpose;
@@ -70,10 +71,11 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             if (plan.containsPattern(TreePattern.PLAN_EXPRESSION())) {
                 draft.markJoin();
             }
-            if (!plan.deterministic()
-                    || plan.containsPattern(TreePattern.CURRENT_LIKE())
+            LogicalPlan expanded = ReplaceExpressions.apply(plan);
+            if (!expanded.deterministic()
+                    || expanded.containsPattern(TreePattern.CURRENT_LIKE())
                     || plan.containsPattern(TreePattern.VARIABLE_REFERENCE())
-                    || !SpecialDatetimeValues.apply(plan).fastEquals(plan)) {
+                    || !SpecialDatetimeValues.apply(expanded).fastEquals(expanded)) {
                 draft.markUnrepeatable();
             }
             plan.foreachWithSubqueries(operator -> {
