@@ -89,6 +89,20 @@ def test_a_script_that_fails_after_a_load_says_that_it_has_saved(open_gateway):
     assert rows_by_table(spark)["halfway"] == 1
 
 
+def test_an_interrupt_after_the_commit_of_files_is_no_plain_cancellation(open_gateway):
+    """The endless query stands for the tidying that follows a commit."""
+    spark, files = open_gateway.connect(), open_gateway.folder / "interrupted_files"
+    endless = "CALL run('SELECT max(xxhash64(id)) FROM range(0, 1000000000000000, 1, 1)', id => 'tidying')"
+    with ThreadPoolExecutor() as threads:
+        script = f"BEGIN INSERT OVERWRITE DIRECTORY '{files}' USING parquet SELECT 1 AS n; {endless}; END"
+        reply = threads.submit(spark.sql, script)
+        while spark.sql("CALL status('tidying', 100)").first().state != "running":
+            assert not reply.done(), reply.exception()
+        while not reply.done():
+            spark.interruptAll()
+    assert str(reply.exception()).startswith("[OUTCOME_UNKNOWN]") and (files / "_SUCCESS").exists()
+
+
 def test_a_client_that_resends_blindly_must_give_a_key(open_gateway):
     spark = open_gateway.connect()
     spark.client.disable_reattachable_execute()

@@ -26,6 +26,8 @@ CANCEL_INTERVAL_SECONDS = 0.2
 
 # A gateway gives a change the id of its operation as its key, unless a tag that begins so names another.
 KEY_TAG = "hypercube-key:"
+# With this one, it refuses a statement that would take effect again despite its key.
+REPEAT_TAG = "hypercube-repeat"
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,7 @@ class Session:
     def run(self, statement: proto.Relation, execution: Execution, key: str | None) -> Result:
         may_change = not statements.only_reads(statement.sql.query)
         operation = str(uuid.uuid4())
-        tags = [execution.tag, KEY_TAG + key] if key else [execution.tag]
+        tags = [execution.tag, KEY_TAG + key, REPEAT_TAG] if key else [execution.tag]
         for tag in tags:
             self._client.add_tag(tag)
         try:

@@ -17,7 +17,7 @@ import pytest
 import sqlalchemy as sa
 from relay import Relay
 
-from conftest import ACCOUNTS, free_port
+from conftest import ACCOUNTS, ADMIN_TOKEN, free_port
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -143,6 +143,23 @@ def test_a_change_in_doubt_is_made_once_under_its_key(cursor, dbapi):
     assert cursor.execute("INSERT INTO doubted VALUES (?)", [8]).rowcount == 1
     assert sorted(cursor.execute("SELECT * FROM doubted")) == [(7,), (8,)]
     assert failure(dbapi, lambda: cursor.execute("SELECT 1", key="a,b")) == ("ProgrammingError", "BAD_OPTION")
+
+
+def test_a_repeat_that_its_key_cannot_protect_is_refused(dbapi, gateway):
+    url = f"hypercube://:{ADMIN_TOKEN}@localhost:{gateway.port}?ca={gateway.folder}/cert.pem"
+    with dbapi.connect(url) as connection:
+        cursor, files = connection.cursor(), gateway.folder / "repeated_files"
+        cursor.execute("CREATE TABLE repeated (n INT)")
+        cursor.execute(f"INSERT OVERWRITE DIRECTORY '{files}' USING parquet SELECT 0 AS n")
+        cursor.execute(f"CREATE TEMPORARY VIEW files (n INT) USING parquet OPTIONS (path '{files}')")
+        change = "CALL change('INSERT INTO repeated VALUES (1)')"
+        for sql in (f"BEGIN {change}; END", "INSERT INTO files VALUES (1)", "CALL expire(keep => 1)"):
+            with pytest.raises(dbapi.ProgrammingError, match="BAD_OPTION.*single load or change"):
+                cursor.execute(sql, key="first")
+        assert [cursor.execute(change, key="first").fetchone()[1] for _ in range(2)] == [False, True]
+        both = "WITH v AS (FROM files UNION ALL FROM repeated) FROM v"
+        assert sorted(cursor.execute(both, key="first")) == [(0,), (1,)]
+        cursor.execute("DROP TABLE repeated")
 
 
 def test_pandas_writes_and_reads(engine):

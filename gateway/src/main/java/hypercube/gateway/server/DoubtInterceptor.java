@@ -24,9 +24,10 @@ import org.sparkproject.connect.grpc.Status;
  * And each OUTCOME_UNKNOWN tells a stock client the key with which its change can be repeated.
  */
 record DoubtInterceptor() implements ServerInterceptor {
-    private static final String ADVICE = " Repeat a change or a load only with its key.";
+    private static final String ADVICE = " Repeat a single change or load of the store only with its key.";
+    private static final String NO_REPEAT = " Look what it has done before you send any of it again.";
     private static final String NAMED_KEY =
-            " If you gave it none, it is %1$s, as in CALL change('INSERT ...', key => '%1$s').";
+            " If you gave it none, it is %1$s, as in CALL change('INSERT ...', key => '%1$s'). No key protects a script or a write to files.";
 
     /** @param id empty if the client has not named it */
     private record Operation(String session, String id) {}
@@ -76,14 +77,21 @@ record DoubtInterceptor() implements ServerInterceptor {
 
     /** Our own clients give their own advice, and the active gateway's is in a failure that a standby passes on. */
     private static Optional<String> reworded(String failure, Operation operation, boolean isOwnClient) {
+        Optional<Long> saved = RequestKeys.lastVersionSavedBy(operation.session(), operation.id());
+        if (saved.isPresent()) {
+            return Optional.of("The request has saved version %d, and has failed afterwards.%s (%s)"
+                    .formatted(saved.get(), NO_REPEAT, failure));
+        }
+        // Spark gives this answer to an interrupted request even if its work has ended well.
+        if (failure.contains("OPERATION_CANCELED")
+                && RequestKeys.mayHaveCommittedFiles(operation.session(), operation.id())) {
+            return Optional.of("The request was interrupted after it had begun to commit its files." + NO_REPEAT);
+        }
         String advice = ADVICE + (operation.id().isEmpty() ? "" : NAMED_KEY.formatted(operation.id()));
-        return RequestKeys.lastVersionSavedBy(operation.session(), operation.id())
-                .map(version ->
-                        "The request has saved version %d, and has failed afterwards: %s".formatted(version, failure))
-                .or(() -> CodedException.parse(failure)
-                        .filter(stated -> stated.code() == ErrorCode.OUTCOME_UNKNOWN)
-                        .filter(stated -> !isOwnClient && !stated.reason().contains(ADVICE))
-                        .map(stated -> stated.reason() + advice));
+        return CodedException.parse(failure)
+                .filter(stated -> stated.code() == ErrorCode.OUTCOME_UNKNOWN && !isOwnClient)
+                .filter(stated -> !Strings.CS.containsAny(stated.reason(), ADVICE, NO_REPEAT))
+                .map(stated -> stated.reason() + advice);
     }
 
     private static void closeInDoubt(ServerCall<?, ?> call, String reason, boolean isOwnClient) {

@@ -2,6 +2,7 @@ package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.gateway.leadership.Election;
+import hypercube.gateway.sql.RequestKeys;
 import hypercube.spark.fixes.StagedWrites;
 import hypercube.store.Store;
 import hypercube.store.version.WriterFence;
@@ -36,7 +37,10 @@ final class Takeover {
         while (true) {
             try {
                 if (election.isEmpty() || claim(store.fence(), election.get(), epoch)) {
-                    StagedWrites.guardCommits(() -> requireNoSuccessor(store));
+                    StagedWrites.guardCommits(() -> {
+                        requireNoSuccessor(store);
+                        RequestKeys.noteFileCommit();
+                    });
                     store.beginServing();
                     isDone = true;
                 }

@@ -214,6 +214,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             return callOf(listing.get());
         }
         Optional<ChangeStatement> change = ChangeStatement.of(session, sql, parsed);
+        RequestKeys.refuseRepeatThatIgnoresKey(session, parsed, change.isPresent());
         PlanningGuard.checkStatement(
                 checked(parsed, change.isPresent() ? StatementGuard::checkChange : StatementGuard::check));
         return since.map(clause -> clause.around(parsed, session))

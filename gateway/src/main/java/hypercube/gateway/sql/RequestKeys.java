@@ -5,11 +5,17 @@ import com.google.common.cache.CacheBuilder;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.internals.ConnectExecution;
+import hypercube.spark.query.StatementKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedProcedure;
+import org.apache.spark.sql.catalyst.plans.logical.Call;
+import org.apache.spark.sql.catalyst.plans.logical.CompoundBody;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -17,12 +23,18 @@ import scala.jdk.javaapi.CollectionConverters;
  * Gives a key to each change that a client sends without one, so that a change whose answer is lost can be repeated.
  *
  * <p>The key is the id that the client gave its operation, unless one of our own clients has chosen it by a tag. A script's
- * later changes get that key with {@code /2}, {@code /3} and so on.
+ * later changes get that key with {@code /2}, {@code /3} and so on. That only keeps them apart: another run may take
+ * another branch, so a script cannot be repeated by its key.
  */
 public final class RequestKeys {
     /** Followed by a key, this is a tag of a request, or of an embedded session's thread. */
     public static final String TAG = "hypercube-key:";
 
+    /** Our driver adds this tag to a request that it sends again, and that must so take effect only through its key. */
+    private static final String REPEAT = "hypercube-repeat";
+
+    private static final Pattern HONOURS_KEY =
+            Pattern.compile("(?i)(hypercube\\.)?(load|change|rollback|compact|share)");
     private static final String MAY_BE_RESENT_UNNOTICED = "hypercube-unnamed-operation";
     private static final int REMEMBERED_OPERATIONS = 10_000;
 
@@ -33,6 +45,9 @@ public final class RequestKeys {
 
     private static final ThreadLocal<Uses> USES = ThreadLocal.withInitial(() -> new Uses("", 0));
     private static final ThreadLocal<ExecutePlanRequest> REQUEST = new ThreadLocal<>();
+    private static final ThreadLocal<Boolean> HAS_PARSED = ThreadLocal.withInitial(() -> false);
+    private static final Cache<List<String>, Boolean> FILE_COMMITS =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_OPERATIONS).build();
     private static final Cache<List<String>, Long> SAVED_VERSIONS =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_OPERATIONS).build();
 
@@ -59,6 +74,39 @@ public final class RequestKeys {
     /** Empty unless a recent operation of this gateway's has published a version, or found one under its key. */
     public static Optional<Long> lastVersionSavedBy(String sessionId, String operationId) {
         return Optional.ofNullable(SAVED_VERSIONS.getIfPresent(List.of(sessionId, operationId)));
+    }
+
+    /** Notes that this thread's operation, if it has one, is about to commit a write to files. */
+    public static void noteFileCommit() {
+        if (ConnectExecution.ownsThisThread()) {
+            requestOf(SparkSession.active())
+                    .ifPresent(request ->
+                            FILE_COMMITS.put(List.of(request.getSessionId(), request.getOperationId()), true));
+        }
+    }
+
+    public static boolean mayHaveCommittedFiles(String sessionId, String operationId) {
+        return FILE_COMMITS.getIfPresent(List.of(sessionId, operationId)) != null;
+    }
+
+    /** For each statement that is parsed. A request's own comes first, and those within it are part of its work. */
+    static void refuseRepeatThatIgnoresKey(SparkSession session, LogicalPlan parsed, boolean changesStore) {
+        if (HAS_PARSED.get() || !ConnectExecution.ownsThisThread()) {
+            return;
+        }
+        HAS_PARSED.set(true);
+        boolean honoursKey = changesStore
+                || parsed instanceof Call call
+                        && call.procedure() instanceof UnresolvedProcedure procedure
+                        && HONOURS_KEY
+                                .matcher(procedure.nameParts().mkString("."))
+                                .matches();
+        boolean isRepeat = requestOf(session).orElseThrow().getTagsList().contains(REPEAT);
+        if (isRepeat && !honoursKey && (parsed instanceof CompoundBody || !StatementKind.isQuery(parsed))) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "A key can repeat only a single load or change of the store, so this has not been run again. Wait until CALL queries() no longer lists the first attempt, and look what it has done.");
+        }
     }
 
     /** That of this thread's next change. Empty only in an embedded session that has chosen none. */
