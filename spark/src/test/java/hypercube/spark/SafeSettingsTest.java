@@ -40,6 +40,7 @@ class SafeSettingsTest {
             3;   SELECT b.id FROM t a JOIN t b ON b.src = a.dst WHERE a.id = 1 AND (a.device = b.device OR (a.device IS NULL AND b.device IS NULL)) IS NULL
             3;   SELECT count(*) FROM (SELECT id, abs(amount) AS amount FROM t EXCEPT SELECT id, abs(amount) AS amount FROM t WHERE amount < 0)
             4;   SELECT x.id FROM (SELECT * FROM t ORDER BY amount DESC LIMIT 1) x WHERE (SELECT count(*) FROM t u WHERE u.src = x.dst) BETWEEN 1 AND 9
+            1;   SELECT count(*) FROM t WHERE lower(upper(concat(payee, 'ß'))) = 'otherss'
             100; SELECT sum(total) FROM t w LEFT JOIN (SELECT payee, sum(amount) AS total FROM t GROUP BY payee) p ON p.payee COLLATE UTF8_LCASE = w.payee WHERE w.id = 3
             """)
     void mendsWhatStockSparkAnswersWrongly(String row, String query) {
