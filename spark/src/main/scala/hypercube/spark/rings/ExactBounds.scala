@@ -2,6 +2,8 @@ package hypercube.spark.rings
 
 import java.math.{BigDecimal, RoundingMode}
 
+import scala.util.Try
+
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.types._
@@ -26,6 +28,20 @@ object ExactBounds {
     wholeDigits = (own.precision - own.scale).max(added.precision - added.scale) + 1
     if wholeDigits + own.scale.max(added.scale) > DecimalType.MAX_PRECISION
   } yield call("advanced", start, own, span, added)
+
+  /** A floating or quoted span would make exact times floating, and so round them. It is cut to their places instead. */
+  private[rings] def spanOver(times: DataType, span: Literal): Literal = {
+    val exact = for {
+      own <- asDecimal(times)
+      if asDecimal(span.dataType).isEmpty && (span.dataType.isInstanceOf[NumericType] || span.dataType
+        .isInstanceOf[StringType])
+      written = span.value.toString.trim
+      if written.toDoubleOption.exists(_.abs < math.pow(10, (DecimalType.MAX_PRECISION - own.scale - 1).toDouble))
+      number <- Try(new BigDecimal(written).setScale(own.scale, RoundingMode.FLOOR)).toOption
+    } yield
+      if (own.scale == 0 && number.precision < Decimal.MAX_LONG_DIGITS) Literal(number.longValue) else Literal(number)
+    exact.getOrElse(span)
+  }
 
   def reduced(amount: Decimal, tolerance: Decimal, precision: Int, scale: Int): Decimal = {
     val kept = BigDecimal.ONE.subtract(tolerance.toJavaBigDecimal)

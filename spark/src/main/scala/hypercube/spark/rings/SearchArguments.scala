@@ -93,7 +93,10 @@ private[spark] final class SearchArguments(function: String, byName: Map[String,
     val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
     val time = timeColumn
     if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
-    time.map(column => HopRules.Timing(column.name, column.dataType, ordered.getOrElse(true), window))
+    time.map { column =>
+      val span = window.map(ExactBounds.spanOver(column.dataType, _))
+      HopRules.Timing(column.name, column.dataType, ordered.getOrElse(true), span)
+    }
   }
 
   private def money: Option[HopRules.Money] = {
@@ -112,8 +115,11 @@ private[spark] final class SearchArguments(function: String, byName: Map[String,
   private def column(parameter: String, wanted: String)(fits: DataType => Boolean): Option[StructField] =
     constant(parameter, "a column's name in quotes") { case Literal(name: UTF8String, _) => name.toString }.map {
       name =>
-        val found = table.output.find(_.name.equalsIgnoreCase(name)).getOrElse {
-          refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
+        val found = table.output.filter(_.name.equalsIgnoreCase(name)).distinctBy(_.exprId) match {
+          case Seq(only) => only
+          case Seq() =>
+            refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
+          case _ => refuse(parameter, s"several columns are named '$name'; rename all but one in TABLE(SELECT ...)")
         }
         if (fits(found.dataType)) StructField(name, found.dataType)
         else

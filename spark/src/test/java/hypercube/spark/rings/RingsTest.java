@@ -272,6 +272,7 @@ class RingsTest {
             TABLE(paid), 'from', 'pay ee', amount => 'amount', tolerance => 5   | a fraction from 0 to 1
             TABLE(paid), 'from', 'pay ee', time => 'from'                       | holds STRING, not timestamps, dates or numbers
             TABLE(paid), 'from', 'pay ee', amount => 'from', tolerance => 0.1   | holds STRING, not numbers
+            TABLE(SELECT *, 1 AS DAY FROM paid), 'from', 'pay ee', time => 'day' | several columns are named 'day'
             TABLE(paid), 'from', 'pay ee', tolerence => 0.1                     | `tolerance`
             """)
     void saysWhatIsWrongWithItsArguments(String arguments, String advice) {
@@ -287,6 +288,10 @@ class RingsTest {
             1; DECIMAL(38, 8);  0.12345678; 0.11728395; amount => 'v', tolerance => 0.05
             0; DECIMAL(38, 8);  0.12345678; 0.11728394; amount => 'v', tolerance => 0.05
             1; DECIMAL(38, 0);  99999999999999999999999999999999999999; 5e37; amount => 'v', tolerance => 0.5
+            0; BIGINT;          1700000000000000000; 1700000001000000001; time => 'v', window => 1e9
+            1; BIGINT;          1700000000000000001; 1700000001000000001; time => 'v', window => 1e9
+            0; BIGINT;          1700000000000000000; 1700000000000000002; time => 'v', window => '1.5'
+            0; DECIMAL(20, 9);  1700000000; 1700000000.100000001; time => 'v', window => 0.1D
             0; BIGINT;          10;         7;          amount => 'v', tolerance => 0.2999999999999999999999999
             1; DECIMAL(38, 8);  0.00000004; 1.00000004; time => 'v', window => 1
             0; DECIMAL(38, 8);  0.00000001; 1.00000002; time => 'v', window => 1
