@@ -353,6 +353,7 @@ class TextAndDecimalsTest {
             SET VAR fee = 1.005;                                1.005 would be rounded
             SET VAR (fee) = (SELECT id + 0.005 FROM range(9) WHERE id = 1); 1.005 would be rounded
             SET VAR cutoff = '2026-03-10 12:00:00';             time of day
+            SET VAR rate = -1e300;                              A FLOAT cannot hold -1.0E300
             SELECT doubled(id + 0.005) FROM range(1, 2);        1.005 would be rounded
             SELECT * FROM as_row('2026-03-10 12:00:00');        time of day
             """)
@@ -360,6 +361,9 @@ class TextAndDecimalsTest {
         var session = LocalSpark.mendedSession(mended);
         session.sql("DECLARE fee DECIMAL(9, 2)");
         session.sql("DECLARE cutoff DATE");
+        session.sql("DECLARE rate FLOAT");
+        session.sql("SET VAR rate = 0.1D");
+        session.sql("SET VAR rate = double('Infinity')");
         session.sql("CREATE TEMPORARY FUNCTION doubled(x DECIMAL(9, 2)) RETURN x * 2");
         session.sql("CREATE TEMPORARY FUNCTION as_row(day DATE) RETURNS TABLE(shown STRING) RETURN SELECT string(day)");
         var refusal = assertThrows(Exception.class, () -> session.sql(sql).collectAsList(), sql);

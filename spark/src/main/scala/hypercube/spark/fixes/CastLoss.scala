@@ -42,6 +42,8 @@ private final case class CastLoss(
     case (row: InternalRow, StructType(fields), StructType(targets)) =>
       firstOf(fields.length)(at => within(row.get(at, fields(at).dataType), fields(at).dataType, targets(at).dataType))
     case _ if !mayChange(own, other) => None
+    case (wide: Double, _, FloatType) =>
+      Option.when(wide.isFinite && wide.toFloat.isInfinite)(s"A FLOAT cannot hold $wide. Use a DOUBLE.")
     case (floating: Number, _, _) if !floating.doubleValue.isFinite =>
       Some(s"A ${other.sql} cannot hold $floating. Write try_cast if you mean NULL.")
     case (_, _, target: NumericType) =>
@@ -60,6 +62,7 @@ private final case class CastLoss(
   /** A floating value is an approximation already, and so is a number that becomes a FLOAT. */
   private def mayChange(own: DataType, other: DataType): Boolean = (own, other) match {
     case (TimestampType | TimestampNTZType, DateType) => true
+    case (DoubleType, FloatType) => counts == FractionOnly
     case (_: NumericType, _: NumericType) if counts == FractionOnly => placesOf(own) > placesOf(other)
     case (_: StringType, _) => isExactNumber(other) || other == DoubleType || isTime(other)
     case (decimal: DecimalType, DoubleType) => decimal.precision > DigitsOfADouble
@@ -114,7 +117,7 @@ private object CastLoss {
   /** A double may lose places, and a time what is finer than its target's unit. */
   case object WholeOnly extends Part
 
-  /** A number that is too large is left to the cast, and a floating target may round. */
+  /** A number that is too large is left to the cast, unless that would make it infinite. A floating target may round. */
   case object FractionOnly extends Part
 
   val DigitsOfADouble: Int = 15
