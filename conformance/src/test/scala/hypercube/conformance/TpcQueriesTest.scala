@@ -52,6 +52,8 @@ class TpcQueriesTest {
   private def tests(benchmark: String, data: Path): Stream[DynamicTest] = {
     python.run("src/test/python/tpc_data.py", benchmark, scaleFactor, data.toString)
     val (plain, extended) = (session(data, _ => ()), session(data, TestCluster.installJoinAndFixes))
+    // With this rule, stock Spark averages short decimals in doubles, and may round their last digit wrongly.
+    plain.conf.set("spark.sql.optimizer.excludedRules", "org.apache.spark.sql.catalyst.optimizer.DecimalAggregates")
     val (counts, withRows) = (new JoinCounts, new AtomicInteger)
     val queries = TpcQuery.all(benchmark).filter(query => chosen.matches(query.name))
 
