@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid queries that stock Spark fails or gets wrong. Each must give the rows that stock Spark gives for another wording. */
 @Tag("slow")
@@ -120,6 +121,31 @@ class ValidQueriesTest {
                     "sum(DISTINCT 100 DIV dst) FILTER (WHERE %s)".formatted(filter),
                     "sum(DISTINCT 100 DIV if(%s, dst, NULL))".formatted(reworded));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "dst <> 0 AND src / %1$s > 0.9 AND src / %1$s < 1.1",
+                "id >= 0 AND dst <> 0 AND src / %1$s > 0.5 AND src / %1$s < 2 AND src / %1$s <> 1",
+                "dst = 0 OR src DIV %1$s = 1 OR src DIV %1$s = 3",
+                "dst <> 0 AND src / %1$s BETWEEN 0.9 AND 1.1"
+            })
+    void aRepeatedDivisionThatAnOperandGuards(String condition) {
+        for (String value : List.of("%s", "CASE WHEN %s THEN 1 ELSE 2 END", "count_if(%s)")) {
+            assertSameRows("SELECT " + value.formatted(condition) + " FROM transfers", "dst", "nullif(dst, 0)");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT src, src + 0 FROM transfers %s ALL SELECT id, id %%s FROM watchlist
+            SELECT src, src %%s FROM transfers %s ALL SELECT id, id + 0 FROM watchlist
+            SELECT (SELECT count(*) FROM (SELECT src, src %%1$s FROM transfers %s ALL SELECT id, id %%1$s FROM watchlist))
+            """)
+    void aSetOperationWithOneColumnTwice(String query) {
+        assertSameRows(query.formatted("EXCEPT"), "", "AS again");
+        assertSameRows(query.formatted("INTERSECT"), "", "AS again");
     }
 
     @Test
