@@ -1,5 +1,6 @@
 package hypercube.spark.fixes
 
+import hypercube.spark.logical.PlanEquivalence
 import hypercube.spark.logical.scans.PossibleErrors
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
@@ -25,12 +26,13 @@ private object KeepGuardsFirst {
   /** For the common subexpressions of generated code. */
   object OfRepeatedValues extends MarkSkippable {
     override protected def isAtRiskIn(step: LogicalPlan): Expression => Boolean = {
-      lazy val uses = {
-        val all = new EquivalentExpressions(skipForShortcutEnable = false)
-        step.expressions.foreach(all.addExprTree(_))
-        all.getCommonSubexpressions.filter(mayFail).map(ExpressionEquals).toSet
-      }
-      _.exists(part => uses.nonEmpty && uses(ExpressionEquals(part)))
+      // Values that Spark takes for one have the same rank. To mark an operand without need is harmless.
+      lazy val repeated = step.expressions
+        .flatMap(_.collect { case part if part.children.nonEmpty => part })
+        .groupBy(PlanEquivalence.rank)
+        .collect { case (rank, uses) if uses.sizeIs > 1 && mayFail(uses.head) => rank }
+        .toSet
+      operand => repeated.nonEmpty && operand.exists(part => repeated(PlanEquivalence.rank(part)))
     }
   }
 
