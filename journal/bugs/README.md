@@ -8,17 +8,21 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [After `accept-loss` the NameNode could stay in safe mode for ever](accepted-loss-stays-in-safe-mode.md)
 - [A machine that was cut off used up the retry budget with other executors' outputs](accusation-with-small-cells.md)
 - [A detached night of `admin` outlived the replacement of its token](admins-night-outlives-its-token.md)
+- [Our own advice after `OUTCOME_UNKNOWN` doubled a row](advice-after-doubt-doubles-a-row.md)
 - [A column that is named like another's field failed its load without a reason](ambiguous-column-is-plain-failure.md)
 - [An analyst could fill the store, and so stop the day's load](analyst-fills-store.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](analyst-holds-both-layouts.md)
 - [Operators could not reach the tables of an analyst named public](analyst-named-public.md)
 - [An analyst's long tasks could keep a night from running at all](analyst-starves-night.md)
+- [An analyst's trial hid the operators' night](analysts-night-hides-operators.md)
 - [Two analysts' tasks declined each other's slots for eight minutes](analysts-swap-no-slots.md)
 - [An append stored the account 0042 as 42](append-drops-leading-zeros.md)
 - [`UPDATE ... SET m = coalesce(m, r)` was refused](assigned-choice-refused.md)
 - [A loss of power could erase the record of queries that ran](audit-log-not-synced.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](audit-log-omissions.md)
+- [A back-test hid the next night's alerts](backtest-hides-alerts.md)
 - [`backup` copied damage, and `restore` reported a restore that it had not made](backup-and-restore-pass-over-damage.md)
+- [A backup beside a night called missing results complete](backup-beside-night.md)
 - [A backup that Hadoop's tools had made could not be opened](backup-by-hadoops-tools.md)
 - [A bad value in SET blocked the session](bad-setting-blocks-session.md)
 - [A barrier stage cannot read a join's RDD](barrier-over-join-fails.md)
@@ -37,8 +41,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A cached DataFrame mixed two choices after two executors were lost](cache-mixes-two-choices.md)
 - [One session's cache gave others the rows of a removed result](cache-outlives-result.md)
 - [A cached DataFrame with a draw over a join of files was computed again if a query used it twice](cached-draw-drawn-again.md)
-- [A cached table made new queries fail after a load](cached-table-keeps-old-columns.md)
 - [The parts of `randomSplit` overlapped when a cache was filled again](cached-split-overlaps.md)
+- [A cached table made new queries fail after a load](cached-table-keeps-old-columns.md)
 - [A view of cached files kept its old rows after its session wrote to the folder](cached-view-misses-own-write.md)
 - [A cancelled query that had been reduced kept its cores](cancel-reduced.md)
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](cancellation-test-timed-out.md)
@@ -75,9 +79,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two kinds of constant escaped the bounds, and crashed a gateway](constants-escape-the-bounds.md)
 - [With `TERM=dumb`, Ctrl-C closed the shell's session](control-c-closes-dumb-shell.md)
 - [A node did not notice that the cluster file had changed the coordinators](coordinators-change-unnoticed.md)
+- [A BETWEEN over the outer row made an outer join an inner one](correlated-between-loses-rows.md)
+- [A correlated FULL JOIN lost its unmatched rows](correlated-full-join.md)
 - [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](correlated-limit-judged-before-simplifying.md)
 - [A pandas total in a correlated subquery was NULL over no rows](correlated-pandas-total-is-null.md)
 - [Five forms of correlated subquery ended in INTERNAL_ERROR](correlated-subqueries-fail-internally.md)
+- [A correlated union failed when a filter emptied its first branch](correlated-union-loses-first-branch.md)
 - [One flipped bit in a layout's file changed the answer](corrupt-layout-file.md)
 - [The counts for a bound could outlast the query by hours](counting-never-ends.md)
 - [The counts for an estimate made long texts for rows that a join drops](counting-repeats-text.md)
@@ -112,6 +119,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Functions read beyond a cut character](cut-characters.md)
 - [One cut link holds a join for as long as the cut lasts](cut-link-holds-query.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](cut-off-gateway.md)
+- [Damage that a reader found while no NameNode answered was forgotten](damage-report-reaches-no-namenode.md)
 - [A report of damage was lost if no NameNode led](damage-reported-while-nobody-leads.md)
 - [A damaged bzip2 file was loaded in part](damaged-bz2-loads-in-part.md)
 - [A disk that damaged a cell's files gave the code `FAILED`](damaged-cell-is-plain-failure.md)
@@ -122,13 +130,18 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Damage to Spark's own scratch files gave wrong answers](damaged-scratch-files.md)
 - [A damaged index of a shuffle lost rows, and a short spill stopped a query for good](damaged-shuffle-index.md)
 - [A field's name, a field's comment or a variant could become an operator's SQL](data-became-sql.md)
+- [A night's DataFrame read the result of the night before](dataframe-reads-last-nights-result.md)
 - [A filter on a date skipped rows in some machines' time zones](date-filter-depends-on-zone.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](date-filter-in-october-1582.md)
 - [A date parameter in October 1582 changed](date-parameter-changes.md)
+- [After a failover, dbt built models without its hooks' settings](dbt-goes-on-without-its-settings.md)
+- [Each dbt run replaced an incremental model if its schema named the catalog](dbt-incremental-loses-its-history.md)
+- [dbt-spark altered seeds, dropped a model before a refresh, and turned ANSI mode off](dbt-spark-alters-and-drops.md)
 - [A gateway that died in a backup left its copy for ever](dead-backup-leaves-its-copy.md)
 - [A query whose retry budget was spent started tasks for ever](declined-tasks-spin.md)
 - [An analyst's DELETEs could use up the store's reserve](deletes-use-up-the-reserve.md)
 - [A night kept the result of another version of a Delta table](delta-version-not-compared.md)
+- [A deposed gateway saved a change after its successor had shown that it was not saved](deposed-gateway-saves-late.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](deposed-namenode-deletes-blocks.md)
 - [A deposed NameNode in safe mode told a stale latest version](deposed-namenode-in-safe-mode.md)
@@ -143,12 +156,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A change of the file tree could be acknowledged before it was journalled](edit-acknowledged-unjournalled.md)
 - [An empty fractional RANGE frame dropped the peers of a NULL key](empty-frame-drops-null-peers.md)
 - [A pad with an empty filler was refused as too large](empty-pad-refused.md)
+- [Programs that had ended locked their analyst out for an hour](ended-programs-lock-analyst-out.md)
 - [One session's artifact failed the queries of all](ended-sessions-artifact-fails-all.md)
 - [Text in a query or in its data decided an error's code, and halted a night](error-text-halts-night.md)
 - [Some errors in a group that a join drops were not left to Spark](errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](estimate-told-to-nobody.md)
 - [A join over EXCEPT ALL was told a bound of 10^15](except-all-has-no-bound.md)
 - [A new executor could be taken for a lost one](executor-taken-for-its-predecessor.md)
+- [Expiry made old alerts new](expiry-makes-alerts-new.md)
 - [EXPLAIN ANALYZE with a parameter was a syntax error](explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](explain-carries-out-statement.md)
 - [`explain` left out the blocks that run as probes](explain-omits-probed-blocks.md)
@@ -180,12 +195,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One coordinator that could not start kept the cluster down](full-disk-blocks-cold-start.md)
 - [A disk that had been full left a NameNode without images](full-disk-leaves-namenode-without-images.md)
 - [A result that could not be written to standard output gave exit code 0](full-stdout-exits-0.md)
+- [A stored function missed some parameters, and took other names for them](function-parameter-misread.md)
 - [The gateway never freed a night](gateway-keeps-every-night.md)
 - [On another site's HDFS, a gateway accepted a revoked token and missed results](gateway-reads-at-deposed-namenode.md)
 - [A coordinator that was given up while it ran replaced the survivors' log](given-up-coordinator-keeps-running.md)
 - [A coordinator that had been given up stopped the cluster when it returned](given-up-coordinator-returns.md)
 - [Giving up an old manifest broke a live table's statements](given-up-old-manifest.md)
 - [A later block's grid outgrew its query's bound](grid-outgrows-bound.md)
+- [Groups with equal keys shared one result of a subquery](grouped-key-shares-subquery.md)
 - [A grouping key was rounded by another key's cast](grouping-key-takes-anothers-cast.md)
 - [A night computed a column for groups that an outer join drops](groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](half-a-character-stops-a-gateway.md)
@@ -203,6 +220,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](hidden-name-in-brackets.md)
 - [Iceberg could not read a snapshot with a BOOLEAN, a VARIANT or a VOID](iceberg-cannot-read-snapshot.md)
 - [A resumed night lost the pin of an Iceberg table that is read by its path](iceberg-path-loses-pin.md)
+- [Iceberg's upkeep deleted the store's files](iceberg-upkeep-deletes-files.md)
 - [A NULL index read the last element through IDENTIFIER](identifier-call-reads-last-element.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](idle-connections-silence-a-supervisor.md)
 - [Implicit casts lost digits and times, and our own rules made it worse](implicit-casts-lose-digits.md)
@@ -226,6 +244,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Iceberg's readers misread old rows after a decimal's scale had grown](larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](late-disconnection-kills-successor.md)
 - [`toLocalIterator` and a cached RDD mixed two choices after two executors were lost](later-job-mixes-two-choices.md)
+- [A night that was short of room lost its main table, and nothing said so](layout-drops-the-main-table.md)
 - [A lost layout was built again for a query that had been told nothing of it](layout-outside-estimate.md)
 - [Nobody replaced a frozen gateway while the leading master's supervisor was frozen](leading-master-without-supervisor.md)
 - [`least` and `greatest` ordered numeric parameters as text](least-orders-parameters-as-text.md)
@@ -234,6 +253,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A database that changed between two readings lost a join's rows](live-source-read-twice.md)
 - [After a backup was restored, a load was acknowledged and saved nothing](load-after-a-restore.md)
 - [Gateways took loads before the embedded store was copied](load-during-takeover.md)
+- [A feed overtook a restore, and a killed restore kept its room](load-overtakes-restore.md)
 - [A saved load ended with exit code 1 if its reply was damaged](load-saved-but-exit-1.md)
 - [A load of a Delta table's folder saved its dead files](load-saves-dead-files.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](local-rows-misjudged.md)
@@ -242,6 +262,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A long error reset a stock client's stream](long-error-looks-like-lost-gateway.md)
 - [A long `show` ran the gateway out of memory](long-show-crashes-gateway.md)
 - [A status request of more than 4 KiB got no answer](long-status-request-dropped.md)
+- [A long view could not be read back, and stopped backups and expiry](long-view-is-lost.md)
+- [A long watchlist overflowed the stack](long-watchlist-overflows-stack.md)
 - [Survivors were fetched outside any budget](looked-up-rows-pass-estimate.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](lookup-raises-on-a-dropped-row.md)
 - [`cluster accept-loss` succeeded although a survivor was not waiting yet](loss-accepted-too-early.md)
@@ -262,13 +284,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An error in measuring a small input stopped a good query](measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](memory-that-nobody-reserved.md)
 - [A few lost executors could fail a query over a layout](mending-priced-as-a-whole-building.md)
+- [A MERGE without WHEN MATCHED saved a row once for each of its partners](merge-by-source-multiplies-rows.md)
+- [A MERGE could not read a stored view](merge-cannot-read-a-view.md)
 - [A MERGE dropped the column that it was told to add](merge-evolution-ignored.md)
 - [The migration recorded a damaged copy's checksum for good](migration-trusts-one-copy.md)
 - [A division by zero was reported as `SLACK_EXHAUSTED`](mistake-reported-as-slack.md)
 - [No NameNode led again after their port was changed](moved-namenode-never-leads.md)
 - [A table's name could not have the time in it](name-with-the-time-in-it.md)
+- [A new table opened a dropped namesake's versions](namesake-reopens-versions.md)
 - [A correlated LIMIT counted the rows of several outer rows together](nested-correlated-limits.md)
-- [A correlated FULL JOIN lost its unmatched rows](correlated-full-join.md)
 - [An outer join on a range lost and doubled rows, without a fault](nested-loop-chooses-twice.md)
 - [A nested loop's second reading was in neither the estimate nor the report](nested-loop-outside-estimate.md)
 - [An acknowledged NULL inside a struct became 0](nested-not-null.md)
@@ -298,6 +322,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A NULL index read an array's last element](null-index-reads-last-element.md)
 - [An old backup that was restored under a running process gained no checksums](old-backup-never-sealed.md)
 - [A flipped bit in the statistics of a file without checksums lost rows](old-statistics-skip-rows.md)
+- [Beside a standing layout, an older version showed the latest appends](older-version-gets-latest-appends.md)
 - [A join lost rows if one column was two of its keys, under two names](one-column-two-keys.md)
 - [Rows that cannot be computed again kept one copy beside a living peer](one-copy-beside-a-living-peer.md)
 - [One full disk could drive every executor away](one-full-disk-drives-executors-away.md)
@@ -311,8 +336,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A test's oracle failed if one stage ended before another](oracle-depends-on-stage-order.md)
 - [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](ordered-listagg-fails.md)
 - [A night that ran out of memory said that it was interrupted](out-of-memory-says-interrupted.md)
+- [An UPDATE that an append overtook mixed two runs](overtaken-update-mixes-two-runs.md)
 - [An overwrite deleted part of a confirmed append, and two overwrites could leave nothing](overwrite-deletes-later-write.md)
 - [A site's own Spark lacked the fixes of parameters and variables](own-spark-lacks-parser-fixes.md)
+- [On a site's own Spark, a write was not atomic unless a setting asked for it](own-spark-write-not-atomic.md)
 - [Padding kept a request out of the audit log](padded-request.md)
 - [Spark's pages took up to twice the heap that it counted](pages-take-more-than-counted.md)
 - [With --pairwise, Spark's own wrong answers were published as complete](pairwise-has-sparks-wrong-answers.md)
@@ -325,6 +352,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Parquet files in `column=value` folders were left out or given other values](parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](parquet-values-altered.md)
 - [The test of the planning limit failed on a fast machine](parsing-test-finishes-in-time.md)
+- [A partitioned write dropped the rows of two partitions that share a folder](partitioned-write-drops-an-hour.md)
 - [A negative parameter started a comment, and a timestamp moved by an hour](pasted-parameter-changed-meaning.md)
 - [Stored rows waited for a peer that had gone](peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](pin-outlives-a-restore.md)
@@ -342,6 +370,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A command could wait for ever after its query had ended](progress-watcher-waits-for-ever.md)
 - [The guard against a deadlock of the Python tests had no effect](python-tests-deadlock.md)
 - [Loads, statements and the kernel's kills escaped the quarantine](quarantine-has-gaps.md)
+- [The guide's daily `expire` was refused](query-refuses-a-call.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](random-shuffle-loses-rows.md)
 - [The parts of an RDD's `randomSplit` overlapped after a LIMIT's rows were lost](random-split-after-a-loss.md)
@@ -368,9 +397,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A reduced query got a bound in place of its exact estimate](reduced-query-gets-a-bound.md)
 - [A value that was refused as too large became a null](refusal-became-null.md)
 - [With a full disk, `expire` and `add_user` were refused and took effect](refused-act-takes-effect.md)
+- [A saved statement was answered with "Try later"](refused-reattach-says-nothing-happened.md)
 - [After a loss, mappers fetched survivors outside the estimate](remapped-survivors-outside-estimate.md)
 - [A DataFrame's temporary view kept a stored view's old definition](remembered-view-keeps-old-definition.md)
 - [A remembered stored view read a folder past the night's pin](remembered-view-loses-pin.md)
+- [Removed machines that booted again took all copies of new blocks](removed-machines-take-blocks.md)
 - [The status let a worker's disk go before any of its blocks was copied](removed-worker-not-yet-missed.md)
 - [The steps for removing a worker could change the coordinators](removing-a-worker-moves-coordinators.md)
 - [A resumed night lost rows of an Iceberg table whose columns had been renamed](renamed-column-skips-pinned-files.md)
@@ -387,9 +418,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A program that read a join's RDD again shuffled its rows again](rereading-outgrows-estimate.md)
 - [A reduced query ran a second time behind its estimate](rerun-outgrows-estimate.md)
 - [A restart just after `accept-loss` could leave the NameNode in safe mode](restart-forgets-accepted-loss.md)
+- [A restore said "Restored", and left named nights out](restore-leaves-out-nights.md)
 - [A data file that was put back was not verified again](restored-file-not-verified.md)
 - [A result was deleted as another's drafts](result-deleted-as-drafts.md)
 - [The folders above a result were not synced](result-folders-not-synced.md)
+- [A scan of a result lacked the fixes of a table's scan](result-scan-lacks-fixes.md)
+- [`results` gave last night's rows for a query that had failed](results-gives-older-night.md)
+- [One flipped bit in a named result gave 744 of 1,000 rows](results-lack-checksums.md)
 - [A resumed night published one result inside another](results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](resumed-night-keeps-foreign-results.md)
 - [A revoked user's sessions counted against a new user of that name](revoked-sessions-count-against-namesake.md)
@@ -397,6 +432,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`rings()` rounded wide decimals](rings-round-wide-amounts.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](rings-window-runs-commands.md)
 - [`rollback` took `public.t` for a table of an analyst called `public`](rollback-misreads-public.md)
+- [A rollback shared a table that its owner had made private](rollback-shares-private-table.md)
 - [A ROLLUP over a join failed if its input had one column twice](rollup-over-a-repeated-column.md)
 - [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](rollup-totals.md)
 - [A rounded choice did not equal itself](rounded-choice-differs-from-itself.md)
@@ -420,6 +456,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A job over a query's RDD ran the join without the session's settings](settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](shared-choices-break-good-queries.md)
 - [A self-join of text files lost rows](shared-text-scan-drops-rows.md)
+- [A shared view gave its reader's results](shared-view-gives-readers-results.md)
 - [Quoted words made the shell repeat an `ALTER VIEW` on another view](shell-alters-namesake-for-quoted-words.md)
 - [A shell that used `EXECUTE` still stops because of another client's view](shell-blamed-for-an-earlier-view.md)
 - [After a failover the shell restored a view's earlier path](shell-failover-restores-old-view.md)
@@ -431,11 +468,16 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A shell stopped at a failover because of another client's global view](shell-stops-for-anothers-view.md)
 - [The shell did not take `SINCE VERSION` for a query](shell-takes-since-for-a-change.md)
 - [A query's shuffle files stayed on an executor that had been suspected](shuffle-files-outlive-their-query.md)
+- [While two racks were silent, all three copies went to the third](silent-racks-leave-copies-in-one.md)
+- [`--since` allowed a threshold in a divisor](since-allows-threshold-in-divisor.md)
+- [`--since` gave no rows for a query that reads another's result](since-drops-chained-alerts.md)
 - [`since` invented a total of outside rows](since-invents-outside-total.md)
 - [`since` gave rows from outside the store as new](since-keeps-outside-rows.md)
 - [`--since` missed the accounts that passed a threshold, and repeated old rings without a word](since-misses-thresholds.md)
 - [`since` over a remembered stored view gave all tuples](since-over-remembered-view.md)
 - [since refused a DataFrame over a replaced view](since-over-replaced-view.md)
+- [`--since` refused a stored function whose body it allows](since-refuses-stored-function.md)
+- [`--since` repeated an old ring when a second of its accounts was listed](since-repeats-listed-ring.md)
 - [A machine that was suspected and then lost could fail a single cell's query](single-cell-exhausted.md)
 - [A full join had a single cell fetch its input twice](single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](sketches-pass-the-result-limit.md)
@@ -450,6 +492,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Spark's own wrong answers: a case, the cause and the fix of each](sparks-wrong-answers.md)
 - [An RDD's `randomSplit` overlapped under a `LIMIT` that was sorted or grouped](split-limit-below-a-sort.md)
 - [A remote query loses a checkpoint that its program has dropped](sql-loses-dropped-checkpoint.md)
+- [A batch saved 17 as '17.0'](sqlalchemy-batch-alters-values.md)
+- [The dialect let bytes become SQL](sqlalchemy-literal-is-read-as-sql.md)
+- [The dialect made a day 20,521 days, and lost digits in `//`](sqlalchemy-miscomputes.md)
 - [A stage computed every group for a reader that wanted one](stage-ignores-its-readers-filter.md)
 - [Stored rows that could be computed again failed their query](stage-not-computed-again.md)
 - [A load into a restored store could not be read](stale-checksum-of-given-up-manifest.md)
@@ -462,16 +507,20 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An overwrite that the reserve stopped had deleted the previous result](stopped-overwrite-loses-result.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](store-after-a-link.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](stored-copy-has-a-column-twice.md)
+- [A stored function rounded its arguments](stored-function-rounds-arguments.md)
 - [A part that was stored once raised errors on rows that its readers dropped](stored-rows-raise-unwanted-error.md)
 - [Stored rows on disk seemed smaller than they were](stored-rows-sized-when-compressed.md)
 - [A change to a table took one subquery's rows for another's](stored-subqueries-confused.md)
 - [DELETE and UPDATE compared a stored subquery inexactly](stored-subquery-is-rounded.md)
 - [A correlated subquery beside a union failed with "key not found"](subquery-and-union.md)
 - [A join in a single cell's subquery passed the first estimate](subquery-of-a-cell-outgrows-estimate.md)
+- [A sweep gave a reader the rows of all parameters](sweep-mixes-rows-of-a-chain.md)
 - [`cluster up` left the embedded store's pins and results behind](takeover-drops-pins-and-results.md)
 - [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](test-leaks-a-resource-profile.md)
+- [`result_changes` compared text in a nested key as a number](text-in-nested-key-read-as-number.md)
 - [A quoted account number matched its neighbours](text-meets-decimal-as-double.md)
 - [The third loss of a layout's member failed a query](third-loss-of-a-layout.md)
+- [A third worker took the coordinators out of the storage without draining them](third-worker-retires-datanodes.md)
 - [Spark's pools of threads deadlocked a driver](thread-pools-deadlock.md)
 - [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](tiny-factor-becomes-a-range.md)
@@ -504,6 +553,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query with an unset variable was published as having no hits](unset-variable-finds-nothing.md)
 - [An UPDATE could lose one row and double another if its subquery chose among spellings](update-chooses-two-spellings.md)
 - [An UPDATE lost and doubled rows when its subquery was computed twice](update-reads-two-attempts.md)
+- [An UPDATE stored one subquery's value for another's](update-stores-another-subquery.md)
 - [An upgraded node restarted on the old build](upgrade-keeps-old-build.md)
 - [During a rolling upgrade a gateway ran with executors of another build](upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](upload-chooses-other-files.md)
@@ -527,6 +577,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors that could never be fetched were computed again without end](wide-survivors-loop.md)
 - [A single cell was sized by the average row](wide-survivors.md)
 - [The store told Spark that wide tables were small](wide-tables-in-sparks-joins.md)
+- [A subquery that read the outer row through a WITH failed in its tasks](with-hides-distant-correlation.md)
 - [A written cast was taken for an implicit one](written-cast-taken-for-implicit.md)
 - [A sound file with a wrong `.crc` was refused in a read-only store](wrong-crc-in-read-only-store.md)
 - [A wrong cluster file made a coordinator of a machine without data](wrong-file-promotes-worker.md)

@@ -76,6 +76,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Keeping which keys repeat](repeated-keys.md)
 - [The night's page: data in a file that draws itself](report-page.md)
 - [Requests that the stock client sends twice](requests-sent-twice.md)
+- [Writes whose outcome is in doubt](writes-in-doubt.md)
 - [Which results a resumed night keeps](result-provenance.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
@@ -96,6 +97,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [A crawling machine counts as a dead one](slow-machines.md)
 - [What is new since a version](since.md)
 - [Named nights, and what has changed between two](named-nights.md)
+- [What `results('x')` means, and when](resolving-results.md)
+- [How a backup takes a night that is running, and how a restore gives it back](nights-in-backups.md)
 - [Skew: weighted slots and split blocks, against SharesSkew](skew.md)
 - [Everything through CALL](sql-surface.md)
 - [Stages, and a root operator that reduces when it runs](stages.md)
@@ -106,6 +109,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Saved shards](saved-shards.md)
 - [Standing on Spark](standing-on-spark.md)
 - [Storing the layout](storing-the-layout.md)
+- [A layout that is short of room](a-layout-short-of-room.md)
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [One queue for all tests](test-suite.md)
