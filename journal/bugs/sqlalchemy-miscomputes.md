@@ -6,8 +6,9 @@
 
 **Cause.** Without an interval type of the dialect's own, SQLAlchemy sends a timedelta as a time in 1970. It wrote `FLOOR(a / b)`, which Spark computes in DOUBLE. It takes `||` to bind less tightly than `+`. The driver used a subclass's own arithmetic.
 
-**Fix.** The dialect has a native interval. It divides integers with `div`, corrects any other exact quotient by its remainder, and writes `concat`. The driver first makes a plain `datetime`.
+**Fix.** The dialect has a native interval. It divides integers with `div`, takes the remainder off a decimal first, corrects a quotient of unknown type by its remainder, and writes `concat`. The driver first makes a plain `datetime`.
 SQLAlchemy's own suite for dialects now runs against a gateway, with a reason for each exclusion. It found one more: a `Uuid` column could not be created.
+A second tester showed that the first fix's correction in DOUBLEs made 4.999999999999999999 // 1 five, and that a spelled-out `Decimal('0E-18')` became a DOUBLE. Both are mended.
 
 **Test.** `test_sqlalchemy_values.py` and `test_sqlalchemy_suite.py`.
 

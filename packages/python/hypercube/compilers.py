@@ -13,6 +13,7 @@ RESERVED = compiler.RESERVED_WORDS | set(
     """anti by cluster distribute exists fetch filter grouping interval lateral minus pivot qualify recursive semi since
     sort sweep tablesample unpivot values window""".split()
 )
+ONE_IF_CUT_UPWARDS = "if(sign({a} % {b}) = -sign({b}), 1, 0)"
 QUOTED = re.compile(r"'[^']*(?:''[^']*)*'")
 
 
@@ -56,10 +57,12 @@ class StatementCompiler(compiler.SQLCompiler):
         if any(isinstance(kind, types.Float) for kind in kinds):
             template = "FLOOR({a} / {b})"
         elif all(isinstance(kind, types.Integer) for kind in kinds):
-            template = "({a} div {b} - if(sign({a} % {b}) = -sign({b}), 1, 0))"
+            template = f"({{a}} div {{b}} - {ONE_IF_CUT_UPWARDS})"
+        elif any(isinstance(kind, types.Numeric) for kind in kinds):
+            template = f"(FLOOR(ROUND(({{a}} - {{a}} % {{b}}) / {{b}})) - {ONE_IF_CUT_UPWARDS})"
         else:
             # div refuses a DOUBLE, which a value of unknown type may be. So the remainder corrects a first quotient.
-            template = "(FLOOR({a} / {b}) + FLOOR(DOUBLE({a} - FLOOR({a} / {b}) * {b}) / {b}))"
+            template = "(FLOOR({a} / {b}) + FLOOR(({a} - FLOOR({a} / {b}) * {b}) / {b}))"
         a, b = (f"({self.process(side, **options)})" for side in (binary.left, binary.right))
         return template.format(a=a, b=b)
 

@@ -1,6 +1,7 @@
 """SQLAlchemy's types whose values Spark takes in another form than SQLAlchemy's own."""
 
 import datetime
+import decimal
 import math
 from collections.abc import Callable
 from typing import Any
@@ -47,6 +48,13 @@ class Double(types.Float[Any]):
         return spell
 
 
+class Exact(types.Numeric[Any]):
+    """Python prints some decimals with an exponent, which Spark reads as a DOUBLE."""
+
+    def literal_processor(self, dialect: Dialect) -> Spelling:
+        return lambda value: f"{decimal.Decimal(str(value)):f}BD"
+
+
 class Date(types.Date):
     def literal_processor(self, dialect: Dialect) -> Spelling:
         return _spell_time
@@ -80,6 +88,7 @@ BY_GENERIC_TYPE: dict[type[types.TypeEngine[Any]], type[types.TypeEngine[Any]]] 
     types.Interval: Interval,
     sqltypes._Binary: Binary,
     types.Float: Double,
+    types.Numeric: Exact,
     types.Date: Date,
     types.DateTime: DateTime,
     types.ARRAY: Array,

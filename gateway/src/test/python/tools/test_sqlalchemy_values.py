@@ -36,6 +36,7 @@ def test_a_value_stays_a_value(connection, is_spelled):
     attack = "x\\' OR true -- ${a}"
     values = [
         *(attack, attack.encode() + b"\xff", 0.1, -1e300, float("inf"), timedelta(days=-2, microseconds=1)),
+        *(Decimal("1.23456789012345678901E-7"), Decimal("-1E+3")),
         *(date(1, 1, 1), datetime(2026, 3, 8, 2, 30, 0, 7), datetime(2026, 11, 1, 6, 30, 0, 7, UTC)),
     ]
     typed = [(value, None) for value in values] + [([attack, None], sa.ARRAY(sa.String)), ([attack], Doubled)]
@@ -59,6 +60,8 @@ def test_floor_division_and_concatenation_are_pythons(connection):
     unknown = [sa.literal_column(f"({a})") // b for a, b in pairs]
     for quotients in known, unknown:
         assert list(connection.execute(sa.select(*quotients)).one()) == [a // b for a, b in pairs]
+    almost = sa.cast(sa.literal(Decimal("4.999999999999999999")), sa.Numeric(38, 18))
+    assert connection.execute(sa.select(almost // 1, -almost // 1, almost // almost)).one() == (4, -5, 1)
     assert connection.scalar(sa.select(sa.literal("10").concat(sa.literal(5) + 7).concat("x"))) == "1012x"
 
 
