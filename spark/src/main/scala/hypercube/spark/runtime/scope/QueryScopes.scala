@@ -241,7 +241,9 @@ private[spark] object QueryScopes {
     job.rdds.exists(rdd => rdd.getStorageLevel.isValid && !inputs(rdd.id))
   }
 
-  private def cancelled(reason: String) = new CodedException(ErrorCode.CANCELLED, reason)
+  /** A gateway that stops a query, as for want of workers, gives Spark its coded message as the reason. */
+  private def cancelled(reason: String) =
+    CodedException.parse(reason).orElse(new CodedException(ErrorCode.CANCELLED, reason))
 
   private def after(millis: Long)(work: => Unit): Unit =
     CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, _.run()).execute(() => work)
