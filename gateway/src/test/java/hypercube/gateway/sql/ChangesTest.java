@@ -362,6 +362,7 @@ class ChangesTest {
                 "UPDATE t AS a SET note = if(a._version = $, 'new', note)",
                 "UPDATE t SET note = 'new' WHERE _version = (SELECT max(_version) - 1 FROM t)",
                 "WITH s AS (SELECT $ AS v) UPDATE t SET note = 'new' WHERE EXISTS (SELECT 1 FROM s WHERE v = t._version)",
+                "MERGE INTO t USING (SELECT id, _version AS v FROM t) s ON t.id = s.id WHEN MATCHED AND v = $ THEN DELETE",
                 "MERGE INTO t USING (SELECT $ AS v) s ON t._version = v WHEN MATCHED THEN UPDATE SET note = t._version",
                 "MERGE INTO t USING (FROM range(13)) s ON t.id = s.id WHEN MATCHED AND t._version = $ THEN DELETE"
                         + " WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)",

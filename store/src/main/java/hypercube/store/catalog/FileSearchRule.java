@@ -40,7 +40,9 @@ final class FileSearchRule extends Rule<LogicalPlan> {
         boolean readsHidden = !search.references().subsetOf(((LogicalPlan) statement.table()).outputSet());
         return statement.operation().command() != Command.DELETE
                 && search.exists(part -> part instanceof SubqueryExpression subquery
-                        && (readsHidden || subquery.plan().missingInput().nonEmpty()));
+                        && (readsHidden
+                                || subquery.plan()
+                                        .exists(step -> step.missingInput().nonEmpty())));
     }
 
     /** Spark would compute the operand of a BETWEEN or a NULLIF among the written rows, where the search cannot see it. */
