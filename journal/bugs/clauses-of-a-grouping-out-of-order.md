@@ -6,7 +6,7 @@
 
 - `explode` beside `HAVING count(*) > 1`, `ORDER BY count(*)` or a ROLLUP.
 - `SELECT src, sum(amount) AS amount ... ORDER BY sum(amount)`.
-- `ROLLUP (src) HAVING count(*) > 1 ORDER BY count(*)`, if the count is not selected.
+- `HAVING count(*) > 1 ORDER BY count(*)`, if the count is not selected.
 - `HAVING grouping(src) = 0` beside a window.
 
 **Cause.** Spark resolves HAVING and ORDER BY rightly only while they stand just above the aggregate, and its own rules put generators and windows in between. In ORDER BY, it also looks for an aggregate's argument among the results first.
@@ -15,6 +15,6 @@
 
 The rule knows Spark's built-in aggregates and generators by their names. A user's own aggregate in ORDER BY, and a DataFrame that is sorted in a later step, are still resolved as in Spark.
 
-**Test.** `GroupedClausesTest`.
+**Test.** `GroupedClausesTest`. Spark's own SQL tests record the third refusal as the golden result of 24 statements, which now give DuckDB's rows and are listed in `exceptions.txt`.
 
 **Cost.** None is known. Other groupings keep their plans.
