@@ -172,7 +172,7 @@ public final class NameNodeDaemon implements Daemon {
         try {
             DaemonHealth health = look();
             if (health.leader() && health.state() == DaemonHealth.State.UP) {
-                holders = Optional.of(storing.told());
+                holders = Optional.of(storing.told()).filter(told -> !told.isEmpty());
             }
             return health;
         } finally {

@@ -117,7 +117,7 @@ class ChangesTest {
     }
 
     @Test
-    void aTextColumnGetsFromEachRowOfAListWhatThatRowAloneWouldGive() {
+    void aColumnGetsFromEachRowOfAListWhatThatRowAloneWouldGive() {
         rows("INSERT INTO t VALUES (20, 3, 17), (21, 3, 2.5D), (22, 3, 0.125), (23, 3, 'A18'), (24, 3, DEFAULT)");
         rows("INSERT INTO t (NOTE, id) VALUES (DATE '2026-03-01', 25), (TIMESTAMP '2026-03-01 10:00', abs(26))");
         assertEquals(
@@ -126,6 +126,10 @@ class ChangesTest {
         rows("INSERT INTO t BY NAME VALUES (17, 30), (2.5, 31) AS v(note, id)");
         rows("WITH unused AS (SELECT 1) INSERT INTO t VALUES (32, 3, 17), (33, 3, 2.5)");
         assertEquals("[17] [2.5]", rows("SELECT DISTINCT note FROM t WHERE id >= 30"));
+        rows("INSERT INTO t VALUES (16777217, 4, 'a'), (40F, 4, 'b')");
+        assertEquals("[16777257]", rows("SELECT sum(id) FROM t WHERE day = 4"));
+        assertRefused(ErrorCode.BAD_SQL, "would be rounded", "INSERT INTO t (id) VALUES (1), (2.5)");
+        assertRefused(ErrorCode.BAD_SQL, "OVERFLOW", "INSERT INTO t (day) VALUES (1), (9999999999)");
         assertRefused(ErrorCode.BAD_SQL, "safely", "INSERT INTO t VALUES (1, 1, array(1)), (2, 2, array(2))");
     }
 

@@ -324,7 +324,7 @@ class TextParametersTest {
             UPDATE filled SET id = id * :half;                                             1.5 would be rounded
             UPDATE filled SET day = TIMESTAMP '2026-03-10 12:00:00';                       time of day
             UPDATE filled SET m = sqrt(-r);                                                cannot hold NaN
-            INSERT INTO filled (m) VALUES (1234567890123456.78), (1e3);                    would be rounded to DOUBLE
+            INSERT INTO filled (m) FROM VALUES (1234567890123456.78), (1e3) SELECT *;               would be rounded to DOUBLE
             INSERT INTO filled VALUES (2, 0.125, 0, NULL);                                 0.125 would be rounded
             INSERT INTO filled SELECT id, 0.125D, r, day FROM filled;                      0.125 would be rounded
             MERGE INTO filled f USING t ON f.id = t.id WHEN MATCHED THEN UPDATE SET m = r; 1.126 would be rounded
