@@ -89,14 +89,15 @@ def test_a_script_that_fails_after_a_load_says_that_it_has_saved(open_gateway):
     assert rows_by_table(spark)["halfway"] == 1
 
 
-def test_an_interrupt_after_the_commit_of_files_is_no_plain_cancellation(open_gateway):
+@pytest.mark.parametrize(("name", "rows"), [("plain", "1 AS n"), ("shuffled", "DISTINCT id % 3 AS n FROM range(9)")])
+def test_an_interrupt_after_the_commit_of_files_is_no_plain_cancellation(open_gateway, name, rows):
     """The endless query stands for the tidying that follows a commit."""
-    spark, files = open_gateway.connect(), open_gateway.folder / "interrupted_files"
-    endless = "CALL run('SELECT max(xxhash64(id)) FROM range(0, 1000000000000000, 1, 1)', id => 'tidying')"
+    spark, files = open_gateway.connect(), open_gateway.folder / f"interrupted_{name}"
+    endless = f"CALL run('SELECT max(xxhash64(id)) FROM range(0, 1000000000000000, 1, 1)', id => '{name}')"
     with ThreadPoolExecutor() as threads:
-        script = f"BEGIN INSERT OVERWRITE DIRECTORY '{files}' USING parquet SELECT 1 AS n; {endless}; END"
+        script = f"BEGIN INSERT OVERWRITE DIRECTORY '{files}' USING parquet SELECT {rows}; {endless}; END"
         reply = threads.submit(spark.sql, script)
-        while spark.sql("CALL status('tidying', 100)").first().state != "running":
+        while spark.sql(f"CALL status('{name}', 100)").first().state != "running":
             assert not reply.done(), reply.exception()
         while not reply.done():
             spark.interruptAll()

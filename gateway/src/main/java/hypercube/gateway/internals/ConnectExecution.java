@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
@@ -37,14 +38,24 @@ public final class ConnectExecution {
 
     public static ConnectExecution ofThisThread(SparkContext spark) {
         String id = Thread.currentThread().getName().substring(THREAD_PREFIX.length());
-        return CollectionConverters.asJava(
-                        SparkConnectService$.MODULE$.executionManager().listExecuteHolders())
-                .stream()
-                .filter(holder ->
-                        holder.operationId().equals(id) && spark.getJobTags().contains(holder.jobTag()))
+        return tagging(spark)
+                .filter(holder -> holder.operationId().equals(id))
                 .findAny()
                 .map(ConnectExecution::new)
                 .orElseThrow(() -> new CodedException(ErrorCode.CANCELLED, "The client has left."));
+    }
+
+    /** This may also be a thread that Spark has started for the execution, whose end is then not the execution's. */
+    public static Optional<ConnectExecution> servedByThisThread(SparkContext spark) {
+        return tagging(spark).findAny().map(ConnectExecution::new);
+    }
+
+    private static Stream<ExecuteHolder> tagging(SparkContext spark) {
+        var tags = spark.getJobTags();
+        return CollectionConverters.asJava(
+                        SparkConnectService$.MODULE$.executionManager().listExecuteHolders())
+                .stream()
+                .filter(holder -> tags.contains(holder.jobTag()));
     }
 
     /**

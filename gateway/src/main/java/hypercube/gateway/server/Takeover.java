@@ -38,8 +38,11 @@ final class Takeover {
             try {
                 if (election.isEmpty() || claim(store.fence(), election.get(), epoch)) {
                     StagedWrites.guardCommits(() -> {
-                        requireNoSuccessor(store);
-                        RequestKeys.noteFileCommit();
+                        Runnable note = RequestKeys.beforeFileCommit();
+                        return () -> {
+                            requireNoSuccessor(store);
+                            note.run();
+                        };
                     });
                     store.beginServing();
                     isDone = true;

@@ -76,13 +76,21 @@ public final class RequestKeys {
         return Optional.ofNullable(SAVED_VERSIONS.getIfPresent(List.of(sessionId, operationId)));
     }
 
-    /** Notes that this thread's operation, if it has one, is about to commit a write to files. */
-    public static void noteFileCommit() {
-        if (ConnectExecution.ownsThisThread()) {
-            requestOf(SparkSession.active())
-                    .ifPresent(request ->
-                            FILE_COMMITS.put(List.of(request.getSessionId(), request.getOperationId()), true));
-        }
+    /**
+     * For a write to files that begins on this thread. The result notes that its operation is about to commit, and fails if
+     * the client has had its answer. An adaptive plan commits on another thread than the one that an interrupt stops.
+     */
+    public static Runnable beforeFileCommit() {
+        Optional<ConnectExecution> served = ConnectExecution.servedByThisThread(
+                        SparkSession.active().sparkContext())
+                .filter(execution -> !execution.isAnswered());
+        return () -> served.ifPresent(execution -> {
+            var request = (ExecutePlanRequest) execution.request();
+            FILE_COMMITS.put(List.of(request.getSessionId(), request.getOperationId()), true);
+            if (execution.isAnswered()) {
+                throw new CodedException(ErrorCode.CANCELLED, "The client has been told that the request has failed.");
+            }
+        });
     }
 
     public static boolean mayHaveCommittedFiles(String sessionId, String operationId) {

@@ -129,14 +129,14 @@ class InterruptedWritesTest {
     @MethodSource("writes")
     void aDeposedGatewaysWriteChangesNothing(String disk, Form form) throws IOException {
         Path fresh = createTable(disk, form).suffix("-new");
-        StagedWrites.guardCommits(() -> {
+        StagedWrites.guardCommits(() -> () -> {
             throw new IllegalStateException("deposed");
         });
         try {
             assertThrows(Exception.class, () -> spark.sql(form.sql));
             assertThrows(Exception.class, () -> spark.range(1).write().parquet(fresh.toString()));
         } finally {
-            StagedWrites.guardCommits(() -> {});
+            StagedWrites.guardCommits(() -> () -> {});
         }
         assertEquals(OLD, ids());
         assertFalse(exists(new Path(fresh, "_SUCCESS")));

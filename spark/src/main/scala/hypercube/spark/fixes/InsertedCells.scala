@@ -3,7 +3,7 @@ package hypercube.spark.fixes
 import hypercube.spark.logical.TableSnapshot
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.analysis.{UnresolvedAttribute, UnresolvedInlineTable}
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Cast, EvalMode, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Cast, EvalMode, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{InsertIntoStatement, LogicalPlan, SubqueryAlias, WithCTE}
 import org.apache.spark.sql.types.{ArrayType, DataType, MapType, NullType, StructType}
 
@@ -56,7 +56,9 @@ private object InsertedCells extends SQLConfHelper {
       .fold(cells) { target =>
         cells.map { cell =>
           val cast = Cast(valueOf(cell), target, Some(conf.sessionLocalTimeZone), EvalMode.ANSI)
-          UnmendedCell(Unrounded.below(cast, CastLoss.FractionOnly))
+          val checked = Unrounded.below(cast, CastLoss.FractionOnly)
+          // A constant is cast here, since Spark would hide why a cell of a list cannot be computed.
+          UnmendedCell(if (cast.child.isInstanceOf[Literal]) Literal(checked.eval(), target) else checked)
         }
       }
   }

@@ -3,6 +3,7 @@ package hypercube.spark.fixes
 import java.io.{FileNotFoundException, IOException}
 import java.util.Locale
 import java.util.concurrent.TimeUnit.{MILLISECONDS, SECONDS}
+import java.util.function.Supplier
 
 import scala.collection.mutable
 import scala.concurrent.duration.DurationLong
@@ -28,6 +29,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     extends HadoopMapReduceCommitProtocol(jobId, path, replacesPartitions) {
 
   @transient private val statement = WriteStatement.running(path)
+
+  @transient private val guard = StagedWrites.newGuard.get()
 
   /** What Spark would have deleted by now. */
   @transient private var overwritten = Set.empty[Path]
@@ -91,7 +94,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
         marksSuccess,
         patience,
         () => {
-          StagedWrites.guard.run()
+          guard.run()
           requireStarted(files)
         })
     if (!isPublished) {
@@ -100,7 +103,7 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
         mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
         marksSuccess = marksSuccess,
         beforeCommit = () => {
-          StagedWrites.guard.run()
+          guard.run()
           statement.foreach(_.registerPartitions(root, folders))
         }
       )
@@ -189,10 +192,10 @@ object StagedWrites {
     if (!CommitterSettings.exists(conf.contains))
       conf.set(SQLConf.FILE_COMMIT_PROTOCOL_CLASS.key, classOf[StagedWrites].getName)
 
-  @volatile private var guard: Runnable = () => ()
+  @volatile private var newGuard: Supplier[Runnable] = () => () => ()
 
-  /** Has every write of this process run a check just before it commits. One that throws undoes the write. */
-  def guardCommits(check: Runnable): Unit = guard = check
+  /** Has every write of this process get a check as it begins, and run it just before it commits. One that throws undoes the write. */
+  def guardCommits(checks: Supplier[Runnable]): Unit = newGuard = checks
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"
