@@ -11,6 +11,8 @@
 Looking for the same mistake, we saw two more in the code. Without ANSI mode, a number that was too large wrapped around, also in a temporary function; it now fails as in an INSERT.
 And the cast to a parameter's type looked like one that Spark had added, which our rules for exact comparisons look through. It is now marked as written.
 
+Another tester found that intervals were still cut: for an `INTERVAL DAY`, 23 hours were 0 days, so `rings` found nothing. `CastLoss` now knows both kinds of interval.
+
 **Test.** `StoredFunctionsTest`.
 
 **Cost.** An argument whose type is finer than its parameter's is checked in each row.

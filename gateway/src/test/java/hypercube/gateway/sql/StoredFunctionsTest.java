@@ -58,6 +58,13 @@ class StoredFunctionsTest {
         CREATE FUNCTION raised(n INT) RETURNS TABLE RETURN FROM pay |> SET id = id + n |> WHERE src = 1
         CREATE FUNCTION large(amount INT) RETURNS TABLE RETURN WITH large AS (SELECT * FROM pay WHERE pay.amount > large.amount) SELECT id FROM large
         CREATE FUNCTION rolled(a INT, b INT) RETURNS TABLE RETURN SELECT concat_ws('-', 1, a, b) FROM pay GROUP BY ROLLUP (a, b)
+        CREATE FUNCTION rolled_by_name(a INT, b INT) RETURNS TABLE RETURN SELECT concat_ws('-', 1, x, y) FROM (SELECT a AS x, b AS y FROM pay GROUP BY ROLLUP (x, 2))
+        CREATE FUNCTION parts(n INT) RETURNS TABLE RETURN SELECT sum(amount * 1.00) / n FROM pay WHERE src = 1 GROUP BY ROLLUP (src)
+        CREATE FUNCTION thirds(n INT) RETURNS TABLE RETURN SELECT count(*) FROM pay WHERE amount * 1.00 / n = 33.333333 GROUP BY ROLLUP (n)
+        CREATE FUNCTION by_span(span STRING DEFAULT '1 day') RETURNS TABLE RETURN SELECT sum(n) FROM (SELECT count(*) AS n FROM pay GROUP BY window(timestamp(id), span)) GROUP BY ROLLUP (n)
+        CREATE FUNCTION either(c DOUBLE, n INT, q DOUBLE) RETURN CASE WHEN n = 0 THEN c - c ELSE q END
+        CREATE FUNCTION ending(n INT) RETURN right('abcdef', n)
+        CREATE FUNCTION spans(d INTERVAL DAY, y INTERVAL YEAR) RETURN int(d) + int(y)
         CREATE FUNCTION any_two(n INT) RETURNS TABLE RETURN SELECT -id AS x FROM pay ORDER BY n, id LIMIT 2
         CREATE VIEW doubled AS SELECT twice(payee) AS n FROM paid_by(1)
         """.lines().forEach(driver::sql);
@@ -114,6 +121,18 @@ class StoredFunctionsTest {
             FROM raised(10)                                                        | 11 14
             FROM large(90)                                                         | 1 2
             FROM rolled(1, 1)                                                      | 1 1-1 1-1-1
+            FROM rolled_by_name(1, 1)                                              | 1 1-1 1-1-1
+            FROM parts(3)                                                          | 36.666667 36.666667
+            FROM thirds(3)                                                         | 1 1
+            FROM by_span()                                                         | 5 5
+            SELECT either(rand(), id - 1, 12 / (id - 1)) FROM pay WHERE id < 3     | 0.0 12.0
+            SELECT either(rand(), id - 1, 12 / (max(id) - 1)) FROM pay WHERE id < 3 GROUP BY id | 0.0 12.0
+            SELECT either(1 / (SELECT 2 - id FROM pay WHERE id = p.id LIMIT 1), id - 1, 12 / (id - 1)) FROM pay p WHERE id < 3 | 0.0 12.0
+            SELECT less_itself(rand(), id % 2) FROM pay GROUP BY ROLLUP (id % 2)   | 0.0 1.0 null
+            SELECT less_itself(rand(), id + rank() OVER (ORDER BY id)) FROM pay WHERE id < 3 | 2.0 4.0
+            SELECT DISTINCT length(ending(if(rand() < 0.5, 2, -3))) FROM range(500) | 0 2
+            SELECT spans(INTERVAL 48 HOUR, INTERVAL 12 MONTH)                      | 3
+            SELECT pays(dst) FROM pay GROUP BY ROLLUP (dst)                        | false false true true true
             FROM any_two(1)                                                        | -1 -2
             SHOW USER FUNCTIONS LIKE 'tw*'                                         | hypercube.public.twice
             """)
@@ -156,6 +175,8 @@ class StoredFunctionsTest {
             SELECT twice(array(1))                                                  | cannot be made from
             SELECT twice(DISTINCT 1)                                                | no aggregate
             SELECT sent(int(rand() * 9))                                            | a column first
+            SELECT spans(INTERVAL 23 HOUR, INTERVAL 1 YEAR)                         | would be rounded
+            SELECT spans(INTERVAL 1 DAY, make_ym_interval(1, id)) FROM pay          | would be rounded
             SELECT twice(1.5)                                                       | would be rounded
             SELECT twice(id / 2) FROM pay                                           | would be rounded
             FROM first_ids(1.5)                                                     | would be rounded

@@ -6,15 +6,16 @@ import java.time.{LocalDateTime, LocalTime, ZoneOffset}
 import scala.util.matching.Regex
 
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Cast
-import org.apache.spark.sql.catalyst.util.{ArrayData, DateTimeUtils, MapData}
+import org.apache.spark.sql.catalyst.expressions.{Cast, Literal}
+import org.apache.spark.sql.catalyst.util.{ArrayData, DateTimeUtils, IntervalUtils, MapData}
+import org.apache.spark.sql.catalyst.util.DateTimeConstants.MONTHS_PER_YEAR
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
 /**
- * Tells whether a cast would lose a part of a value: a digit, a time of day or an offset. It looks into arrays, maps and structs.
- * A text that does not parse has no such part, and is left to the cast.
+ * Tells whether a cast would lose a part of a value: a digit, a time of day, an offset or an interval's finer units. It looks into
+ * arrays, maps and structs. A text that does not parse has no such part, and is left to the cast.
  */
 private final case class CastLoss(
     from: DataType,
@@ -42,6 +43,11 @@ private final case class CastLoss(
     case (row: InternalRow, StructType(fields), StructType(targets)) =>
       firstOf(fields.length)(at => within(row.get(at, fields(at).dataType), fields(at).dataType, targets(at).dataType))
     case _ if !mayChange(own, other) => None
+    case (micros: Long, _, DayTimeIntervalType(_, unit)) =>
+      val kept = IntervalUtils.durationToMicros(IntervalUtils.microsToDuration(micros), unit)
+      Option.when(kept != micros)(cutInterval(Literal(micros, own), other))
+    case (months: Int, _, _: YearMonthIntervalType) =>
+      Option.when(months % MONTHS_PER_YEAR != 0)(cutInterval(Literal(months, own), other))
     case (wide: Double, _, FloatType) =>
       Option.when(wide.isFinite && wide.toFloat.isInfinite)(s"A FLOAT cannot hold $wide. Use a DOUBLE.")
     case (floating: Number, _, _) if !floating.doubleValue.isFinite =>
@@ -62,6 +68,8 @@ private final case class CastLoss(
   /** A floating value is an approximation already, and so is a number that becomes a FLOAT. */
   private def mayChange(own: DataType, other: DataType): Boolean = (own, other) match {
     case (TimestampType | TimestampNTZType, DateType) => true
+    case (DayTimeIntervalType(_, finest), DayTimeIntervalType(_, unit)) => unit < finest
+    case (YearMonthIntervalType(_, finest), YearMonthIntervalType(_, unit)) => unit < finest
     case (DoubleType, FloatType) => counts == FractionOnly
     case (_: NumericType, _: NumericType) if counts == FractionOnly => placesOf(own) > placesOf(other)
     case (_: StringType, _) => isExactNumber(other) || other == DoubleType || isTime(other)
@@ -157,6 +165,9 @@ private object CastLoss {
 
   private def lostTime(time: String, to: DataType, part: String): String =
     s"'$time' would lose its $part as a ${to.sql}. Cast it to the type that you mean, such as TIMESTAMP or DATE."
+
+  private def cutInterval(interval: Literal, to: DataType): String =
+    s"${interval.sql} would be rounded to ${to.sql}. Cast it if you mean that, or use a type that holds it."
 
   private def firstOf(count: Int)(lossAt: Int => Option[String]): Option[String] =
     Iterator.range(0, count).flatMap(lossAt).nextOption()

@@ -1,6 +1,7 @@
 package hypercube.spark.functions
 
 import hypercube.spark.logical.{Repeatability, WrittenCast}
+import org.apache.spark.sql.catalyst.analysis.SQLFunctionExpression
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -32,10 +33,11 @@ private[functions] final class ParameterBinding(
   def analysed(body: LogicalPlan, analyse: LogicalPlan => LogicalPlan): LogicalPlan = {
     val hasGroupingSets = ParsedFields.exists(body)(_.isInstanceOf[BaseGroupingSets])
     val byName = arguments.lazyZip(standIns).map { case ((parameter, _), value) =>
-      val own = if (hasGroupingSets && value.foldable) Constant(value, parameter.name) else value
+      val own = if (hasGroupingSets && value.foldable) ConstantKey(value, parameter.name) else value
       ParameterNames.lower(parameter.name) -> withDeclaredCollation(own)
     }
-    new ParameterNames(function, byName.toMap, refuse).analysed(body, analyse)
+    new ParameterNames(function, byName.toMap, refuse)
+      .analysed(body, if (hasGroupingSets) analyse.compose(ConstantKey.onlyInKeys) else analyse)
   }
 
   /** Whether the analysis has failed where the value of a parameter is needed. */
@@ -67,14 +69,21 @@ private[functions] final class ParameterBinding(
     for ((parameter, value) <- reread if !value.deterministic) refuse(computeFirst(parameter))
 
   /**
-   * Computes the arguments once, as `transform(array(struct(arguments)), call -> body)[0]`. Spark's `With` would not do, since
-   * it is written out within a CASE. A lambda cannot have a subquery.
+   * Computes what may differ once, as `transform(array(struct(parts)), call -> body)[0]`. Spark's `With` would not do, since
+   * it is written out within a CASE. The rest of each argument stays where the body reads it, under the body's conditions.
    */
   private def withArgumentsFirst(body: Expression): Expression = {
-    val all = CreateNamedStruct(values.flatMap { case (parameter, value) => Seq(Literal(parameter.name), value) })
+    val first = values.flatMap { case (parameter, value) =>
+      if (!value.deterministic && readings(body, parameter) > 1) Seq(value) else partsOutsideLambda(value)
+    }
+    val all = CreateNamedStruct(first.zipWithIndex.flatMap { case (part, at) => Seq(Literal(s"part$at"), part) })
     val call = NamedLambdaVariable("arguments", all.dataType, nullable = false)
+    def inLambda(part: Expression): Expression = first.indexWhere(_ eq part) match {
+      case -1 => part.mapChildren(inLambda)
+      case at => GetStructField(call, at)
+    }
     val value = body.transformUp { case parameter: Placeholder =>
-      Some(values.indexWhere(_._1 == parameter)).filter(_ >= 0).fold[Expression](parameter)(GetStructField(call, _))
+      valueOf(parameter).fold[Expression](parameter)(inLambda)
     }
     GetArrayItem(ArrayTransform(CreateArray(Seq(all)), LambdaFunction(value, Seq(call))), Literal(0))
   }
@@ -84,7 +93,7 @@ private[functions] final class ParameterBinding(
 
   /** @param depth the subqueries between the call and this value */
   private def filled(value: Expression, depth: Int): Expression = value match {
-    case Constant(constant, _) => constant
+    case ConstantKey(constant, _) => constant
     case parameter: Placeholder => valueOf(parameter).fold(value)(argumentFor(parameter, _, depth))
     case subquery: SubqueryExpression =>
       val plan = filled(subquery.plan, depth + 1)
@@ -118,12 +127,6 @@ private object ParameterBinding {
     override def sql: String = s"the parameter $name"
   }
 
-  /** Keeps a ROLLUP from taking one parameter's value for its key if another parameter, or a literal, is equal to it. */
-  private final case class Constant(child: Expression, parameter: String) extends TaggingExpression {
-    override def sql: String = child.sql
-    override protected def withNewChildInternal(other: Expression): Expression = copy(child = other)
-  }
-
   /** Spark gives the collation of a cast a column's weight. That of a placeholder would have only a literal's. */
   private def withDeclaredCollation(value: Expression): Expression =
     if (isBinaryStable(value.dataType)) value
@@ -138,9 +141,19 @@ private object ParameterBinding {
     case _ => false
   }
 
+  /** What a lambda cannot have, or what may yet become a subquery. A part stays with the variables that it may read. */
+  private def partsOutsideLambda(value: Expression): Seq[Expression] = value match {
+    case _: SubqueryExpression | _: InSubquery | _: AggregateExpression | _: WindowExpression => Seq(value)
+    case _: Generator | _: PythonFuncExpression => Seq(value)
+    case _: Placeholder | _: WaitingCall | _: SQLFunctionExpression => Seq(value)
+    case _: HigherOrderFunction | _: With => Seq(value).filter(_.children.exists(partsOutsideLambda(_).nonEmpty))
+    case _ => value.children.flatMap(partsOutsideLambda)
+  }
+
   /** A lambda may run many times, and Spark may write out the shared operand of a BETWEEN. */
   private def readings(body: Expression, parameter: Placeholder): Int = body match {
     case _: LambdaFunction | _: CommonExpressionDef => 2 * body.children.map(readings(_, parameter)).sum
+    case call: RuntimeReplaceable => readings(call.replacement, parameter)
     case _ => if (body == parameter) 1 else body.children.map(readings(_, parameter)).sum
   }
 
