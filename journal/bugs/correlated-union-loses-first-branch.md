@@ -12,5 +12,7 @@ Spark still fails if the branch is a join with a `VALUES` list that a filter emp
 
 Random subqueries showed a second cause. If both sides of a join read the outer row, each gets a copy of it, and a union above them passes on only one. The query then failed in one of three ways.
 `RefuseUnsupportedCorrelations` refuses that form before it runs, and a sweep therefore pastes such a parameter.
+A tester showed that this refused too much, since such a query had worked if a filter on a constant dropped that branch. Before it refuses, the check now lets Spark's own rules empty those branches in a copy of the subquery.
+A first branch is still refused. We tried to let it pass, and Spark failed on it even though it was dropped.
 
-**Test.** `SubqueryOverUnionTest`, and `StoredFunctionsTest` for the refusal.
+**Test.** `SubqueryOverUnionTest` and `CorrelatedOperandsTest`, and `StoredFunctionsTest` for the refusal.

@@ -75,7 +75,13 @@ class CorrelatedOperandsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%s UNION ALL SELECT 1", "SELECT a.risk UNION %s", "%s EXCEPT SELECT 1"})
+    @ValueSource(
+            strings = {
+                "%s UNION ALL SELECT 1",
+                "SELECT a.risk UNION %s",
+                "%s EXCEPT SELECT 1",
+                "SELECT id FROM (SELECT 0 AS kind, id FROM (%s) UNION ALL SELECT 1, a.id) WHERE kind = 1"
+            })
     void norCanBothSidesOfAJoinWithinASetOperationReadTheOuterRow(String form) {
         var query = "SELECT 1 FROM accounts a, LATERAL (%s)".formatted(form.formatted("""
                 SELECT x.id FROM (SELECT * FROM transfers WHERE src = a.id) x
@@ -83,6 +89,32 @@ class CorrelatedOperandsTest {
         assertEquals(
                 ErrorCode.BAD_SQL,
                 assertThrows(CodedException.class, () -> rowsOf(query)).code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%1$s UNION ALL %2$s", "%1$s UNION ALL %2$s UNION ALL %1$s", "%1$s UNION %2$s"})
+    void unlessAFilterDropsThatBranchAndItIsNotTheFirst(String form) throws SQLException {
+        var branches = form.formatted("SELECT 'in' AS kind, id FROM transfers WHERE dst = a.id", """
+                SELECT 'loop' AS kind, x.id FROM (SELECT * FROM transfers WHERE src = a.id) x
+                JOIN (SELECT * FROM transfers WHERE dst = a.id) y ON x.dst = y.src""");
+        var kept = "SELECT id FROM (%s) WHERE kind = 'in'".formatted(branches);
+        assertAgreesWithDuckDb("SELECT a.id AS payee, m.id FROM accounts a, LATERAL (%s) m".formatted(kept));
+        assertAgreesWithDuckDb("SELECT id FROM accounts a WHERE EXISTS (%s)".formatted(kept));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXISTS (SELECT 1 FROM transfers t WHERE t.src = a.id)",
+                "NOT EXISTS (SELECT 1 FROM transfers t WHERE t.src = a.id OR a.id IS NULL)",
+                "EXISTS (SELECT 1 FROM (SELECT a.id) WHERE id IS NULL)",
+                "2 IN (SELECT t.dst FROM transfers t WHERE t.src = a.id AND t.dst IS NOT NULL)"
+            })
+    void aSubqueryReadsTheKeyOfARollup(String value) {
+        for (var ids : List.of("range(5)", "range(0)"))
+            assertEquals(
+                    rowsOf("SELECT id, %s FROM (SELECT id FROM %s GROUP BY ROLLUP (id)) a".formatted(value, ids)),
+                    rowsOf("SELECT id, %s FROM %s a GROUP BY ROLLUP (id)".formatted(value, ids)));
     }
 
     private List<String> rowsOf(String query) {
