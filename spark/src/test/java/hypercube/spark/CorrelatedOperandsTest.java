@@ -108,7 +108,8 @@ class CorrelatedOperandsTest {
                 "EXISTS (SELECT 1 FROM transfers t WHERE t.src = a.id)",
                 "NOT EXISTS (SELECT 1 FROM transfers t WHERE t.src = a.id OR a.id IS NULL)",
                 "EXISTS (SELECT 1 FROM (SELECT a.id) WHERE id IS NULL)",
-                "2 IN (SELECT t.dst FROM transfers t WHERE t.src = a.id AND t.dst IS NOT NULL)"
+                "2 IN (SELECT t.dst FROM transfers t WHERE t.src = a.id AND t.dst IS NOT NULL)",
+                "(SELECT count(*) FROM transfers t WHERE t.src = a.id)"
             })
     void aSubqueryReadsTheKeyOfARollup(String value) {
         for (var ids : List.of("range(5)", "range(0)"))

@@ -18,11 +18,13 @@ private object AggregateOriginalKeys extends Rule[LogicalPlan] {
     else
       plan.resolveOperatorsUp { case OverGroupingSets(sets) =>
         val originals = originalKeys(sets)
-        sets.aggregate.transformExpressions {
-          case call: AggregateExpression =>
-            call.transformUp { case column: Attribute => originals.getOrElse(column, column) }
-          case subquery: SubqueryExpression => readingKeys(subquery, originals)
+        val groups = sets.aggregate.transformExpressions { case call: AggregateExpression =>
+          call.transformUp { case column: Attribute => originals.getOrElse(column, column) }
         }
+        val mended = groups.transformExpressions { case subquery: SubqueryExpression =>
+          readingKeys(subquery, originals)
+        }
+        if (mended.fastEquals(groups)) groups else AfterGrouping.split(mended)
       }
 
   /** A key may be NULL where its column is not, and so may what the subquery computes from it. */
