@@ -11,3 +11,5 @@
 **Test.** `DamagedRecordsTest`, `NightBackupTest`.
 
 **Cost.** A gateway's first read of a result reads each local file once, or asks HDFS for its checksum. Each query of an earlier build's result reads its footers once more. Neither was timed. A damaged result now fails a backup.
+
+**A gap in this fix.** Another tester's backup succeeded without a result's whole folder, and with a lost or empty log. `NightListing` now holds the listing against the log, which costs one parse for each night. The test is `NightBackupTest.norIsANightThatHasLostAWholeResultOrItsLog`.

@@ -153,6 +153,7 @@ public final class NightArchives {
     private static void pack(
             String night, NightListing listing, IOFunction<String, InputStream> source, ZipOutputStream zip)
             throws IOException {
+        listing.requireLoggedResults(night);
         for (String name : listing.texts().keySet()) {
             try (InputStream in = listing.openText(name)) {
                 add(name, in, zip);

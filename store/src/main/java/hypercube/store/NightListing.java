@@ -1,5 +1,10 @@
 package hypercube.store;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.core.files.JsonMappers;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.ParallelIo;
@@ -12,6 +17,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -31,7 +37,9 @@ import org.apache.hadoop.fs.Path;
  * @param texts the log and the page by their names, compressed and in Base64
  */
 public record NightListing(List<String> files, SortedMap<String, String> texts) {
-    private static final List<String> REPLACED = List.of("night.html", "night.json");
+    private static final String LOG = "night.json";
+    private static final List<String> REPLACED = List.of("night.html", LOG);
+    private static final ObjectMapper JSON = JsonMappers.create();
     private static final Pattern DRAFT_FOLDER = Pattern.compile("\\.owner(-[0-9a-f-]{36})?|(.*/)?\\.[^/]+\\.drafts");
     private static final Pattern LEFT_OUT_FILE = Pattern.compile("(?s)\\..*|[0-9a-f-]{36}\\.draft");
 
@@ -73,6 +81,42 @@ public record NightListing(List<String> files, SortedMap<String, String> texts) 
 
     InputStream openText(String name) throws IOException {
         return new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(texts.get(name))));
+    }
+
+    /** Fails unless each result that the log calls complete is listed. A night saves its log before its first result. */
+    void requireLoggedResults(String night) throws IOException {
+        if (!texts.containsKey(LOG)) {
+            if (files.stream().anyMatch(name -> name.endsWith("/" + ResultReport.FILE))) {
+                throw damagedLog(night);
+            }
+            return;
+        }
+        JsonNode queries;
+        try (InputStream log = openText(LOG)) {
+            queries = JSON.readTree(log).path("queries");
+        } catch (IOException malformed) {
+            throw damagedLog(night);
+        }
+        if (!queries.isArray()) {
+            throw damagedLog(night);
+        }
+        Set<String> listed = Set.copyOf(files);
+        for (JsonNode query : queries) {
+            String name = query.path("name").asText();
+            String report = name + "/" + ResultReport.FILE;
+            // A night that was restored on HDFS has escaped colons in its folders' names, but not in its log.
+            if (query.path("status").asText().equals("complete")
+                    && !listed.contains(report)
+                    && !listed.contains(report.replace(":", "%3A"))) {
+                throw ResultReport.damaged(night + "/" + name, "its report is lost");
+            }
+        }
+    }
+
+    private static CodedException damagedLog(String night) {
+        return new CodedException(
+                ErrorCode.CORRUPT_STORE,
+                "%s/%s is lost or damaged. Put it back, or drop its night.".formatted(night, LOG));
     }
 
     private static NightListing of(StoreDisk store, String night) throws IOException {

@@ -56,7 +56,7 @@ class NightBackupTest {
         Store.at(folder + "/new", it.disk().hadoop()).restore(backup, Optional.empty());
         Path restored = folder.resolve("new/" + NIGHT);
         assertFalse(Files.exists(restored.resolve("ada/late")));
-        assertEquals("running", Files.readString(restored.resolve("night.json")));
+        assertEquals(logOf("running"), Files.readString(restored.resolve("night.json")));
         assertEquals("running", Files.readString(restored.resolve("night.html")));
     }
 
@@ -71,6 +71,17 @@ class NightBackupTest {
     @ValueSource(strings = {PART, "ada/q/_report.json"})
     void norIsOneThatHasLostAFile(String file) throws IOException {
         Files.delete(night.resolve(file));
+        assertFails(ErrorCode.CORRUPT_STORE, "monday@1/ada/q is damaged", this::backUp);
+    }
+
+    @Test
+    void norIsANightThatHasLostAWholeResultOrItsLog() throws IOException {
+        Files.writeString(night.resolve("night.json"), "");
+        assertFails(ErrorCode.CORRUPT_STORE, "night.json is lost or damaged", this::backUp);
+        Files.delete(night.resolve("night.json"));
+        assertFails(ErrorCode.CORRUPT_STORE, "night.json is lost or damaged", this::backUp);
+        save("complete");
+        FileUtils.deleteDirectory(night.resolve("ada/q").toFile());
         assertFails(ErrorCode.CORRUPT_STORE, "monday@1/ada/q is damaged", this::backUp);
     }
 
@@ -156,8 +167,12 @@ class NightBackupTest {
                         .formatted(ResultReport.entryOf(FileChecksum.of("rows".getBytes(UTF_8)))));
     }
 
-    private void save(String log) throws IOException {
-        Files.writeString(night.resolve("night.json"), log);
-        Files.writeString(night.resolve("night.html"), log);
+    private void save(String status) throws IOException {
+        Files.writeString(night.resolve("night.json"), logOf(status));
+        Files.writeString(night.resolve("night.html"), status);
+    }
+
+    private static String logOf(String status) {
+        return "{\"queries\": [{\"name\": \"ada/q\", \"status\": \"%s\"}]}".formatted(status);
     }
 }
