@@ -13,3 +13,5 @@ A damaged snapshot can be dropped or replaced, and listings pass over it. Expiry
 **Test.** `UnreadableSnapshotTest`, `DamagedRecordsTest`, `LongTextsTest`, and `ImportsTest`, which forbids other mappers.
 
 **Cost.** One more parse of the metadata for each changed table, which was not timed. Beside a damaged snapshot, expiry reads all earlier manifests.
+
+**Gaps in this fix.** Another tester found that `DROP VIEW`, `DROP FUNCTION` and `CREATE OR REPLACE VIEW` now removed a damaged table. A name for which the manifest counts rows is now known to be a table. `SHOW VIEWS` still failed beside a damaged snapshot, and so did `list_results` and `expire_nights` beside a log that was JSON but lacked a field. `DamagedRecordsTest` has all three.

@@ -77,6 +77,11 @@ public final class TableDraft {
         return base.isPresent();
     }
 
+    /** Whether the statement finds any rows. The manifest says so, even if the table {@link #isUnreadable}. */
+    public boolean hasRows() {
+        return base.filter(snapshot -> snapshot.rows() > 0).isPresent();
+    }
+
     /** Whether the table's snapshot is damaged. It can then only be dropped or replaced, whatever its kind was. */
     public boolean isUnreadable() {
         return exists() && found.isEmpty();

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import hypercube.gateway.CodedFailure;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,8 @@ public record BatchQueryRecord(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
 
     public BatchQueryRecord {
+        Objects.requireNonNull(name);
+        Objects.requireNonNull(status);
         notes = notes == null ? List.of() : notes;
     }
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import hypercube.gateway.CodedFailure;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -52,6 +53,8 @@ public record BatchSummary(
     private static final int MOST_NAMED = 10;
 
     public BatchSummary {
+        Objects.requireNonNull(status);
+        Objects.requireNonNull(queries);
         runaways = runaways == null ? List.of() : runaways;
     }
 

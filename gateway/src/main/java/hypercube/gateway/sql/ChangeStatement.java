@@ -78,7 +78,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
     void applyTo(TableDraft draft, SparkSession session) {
         Kind kind = kind();
         Optional<Kind> found = draft.isUnreadable()
-                ? Optional.empty()
+                ? Optional.of(Kind.TABLE).filter(table -> draft.hasRows())
                 : draft.found().map(own -> own.traits().kind());
         if (found.filter(other -> other != kind).isPresent()) {
             throw mistake("%s is a %s, and this statement is for a %s.".formatted(draft.name(), found.get(), kind));

@@ -44,7 +44,7 @@ final class ViewListing {
             throws NoSuchNamespaceException {
         VersionCatalog catalog = VersionCatalog.of(session);
         Stream<Row> stored = Arrays.stream(catalog.listTables(namespace))
-                .filter(catalog::isView)
+                .filter(name -> !catalog.isUnreadable(name) && catalog.isView(name))
                 .map(view -> RowFactory.create(String.join(".", namespace), view.name(), false));
         Stream<Row> temporary =
                 CollectionConverters.asJava(session.sessionState().catalog().getTempViewNames()).stream()
