@@ -11,3 +11,5 @@
 **Test.** `ResultsTest.eachRowOfASweepReadsItsOwnRowsOfAChain`.
 
 **Cost.** A reader is copied for each row of parameters, so it may have 1,000, and none twice. It can no longer name the parameters' columns.
+
+**A gap in this fix.** Another tester ran two back-tests with different values. The second was compared with the first, which had no rows for its values, so all its alerts were new. A report now has a digest of the values, and a sweep over other values is passed over. Where that would leave no result, or one of an older version, the call is refused. So a nightly sweep needs `previous =>` once after its values change. The test is `ResultsTest.aSweepIsNotComparedWithOneOverOtherValues`.

@@ -24,8 +24,9 @@ import org.apache.hadoop.fs.Path;
 record ExpiredResults(Map<String, List<ResultOrigin>> byQuery) {
     static final String FILE = "_expired.json";
 
+    private static final long MOST_CACHED_BYTES = 16 << 20;
     private static final ExpiredResults NONE = new ExpiredResults(Map.of());
-    private static final ParsedFileCache<ExpiredResults> READ = new ParsedFileCache<>();
+    private static final ParsedFileCache<ExpiredResults> READ = new ParsedFileCache<>(MOST_CACHED_BYTES);
 
     static ExpiredResults before(NamedNight night) throws IOException {
         var file = new Path(night.folder(), FILE);

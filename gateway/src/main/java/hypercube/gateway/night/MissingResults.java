@@ -1,5 +1,6 @@
 package hypercube.gateway.night;
 
+import hypercube.core.error.CodedException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
@@ -12,13 +13,16 @@ public final class MissingResults {
     /** @param runningAt when the log was saved, if it says that the night is running */
     private record Log(Optional<Instant> runningAt, Map<String, BatchQueryRecord.Status> statuses) {}
 
-    private static final ParsedFileCache<Log> LOGS = new ParsedFileCache<>();
+    /** Only a small part of each log is kept. */
+    private static final long MOST_LOG_BYTES = 128 << 20;
+
+    private static final ParsedFileCache<Log> LOGS = new ParsedFileCache<>(MOST_LOG_BYTES);
 
     private MissingResults() {}
 
     /** How the night has failed to give the result, as the predicate of a sentence about the query. */
     public static Optional<String> failureOf(NamedNight night, String query) throws IOException {
-        Optional<Log> log = LOGS.get(new Path(night.folder(), BatchSummary.FILE), () -> logOf(night));
+        Optional<Log> log = cachedLogOf(night);
         BatchQueryRecord.Status status =
                 log.map(found -> found.statuses.get(query)).orElse(null);
         if (status == null || night.hasResultOf(query)) {
@@ -35,6 +39,33 @@ public final class MissingResults {
                         ? Optional.empty()
                         : Optional.of("was not finished when the night %s stopped".formatted(night.name()));
         };
+    }
+
+    /** Whether the log can be read, and calls a result complete that is not there. */
+    static boolean isLost(NamedNight night, String query) throws IOException {
+        try {
+            return cachedLogOf(night)
+                            .filter(log -> log.statuses.get(query) == BatchQueryRecord.Status.COMPLETE)
+                            .isPresent()
+                    && !night.hasResultOf(query);
+        } catch (CodedException failure) {
+            NamedNight.requireDamagedLog(failure);
+            return false;
+        }
+    }
+
+    /** Whether a reader that has to pass over this night fails, as it also does on a damaged log. */
+    static boolean stopsReaders(NamedNight night, String query) throws IOException {
+        try {
+            return failureOf(night, query).isPresent();
+        } catch (CodedException failure) {
+            NamedNight.requireDamagedLog(failure);
+            return true;
+        }
+    }
+
+    private static Optional<Log> cachedLogOf(NamedNight night) throws IOException {
+        return LOGS.get(new Path(night.folder(), BatchSummary.FILE), () -> logOf(night));
     }
 
     private static Log logOf(NamedNight night) throws IOException {

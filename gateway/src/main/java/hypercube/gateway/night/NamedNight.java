@@ -50,7 +50,7 @@ public record NamedNight(String owner, String name, long begunEpochMillis, Path 
         try {
             return reportOf(query).map(report -> ResultOrigin.of(name, report));
         } catch (UncheckedIOException malformed) {
-            return Optional.of(new ResultOrigin(name, NightVersion.of(this).number(), List.of(), null));
+            return Optional.of(ResultOrigin.unknownIn(this));
         }
     }
 
@@ -130,10 +130,15 @@ public record NamedNight(String owner, String name, long begunEpochMillis, Path 
         try {
             return log();
         } catch (CodedException failure) {
-            if (failure.code() != ErrorCode.CORRUPT_FILE) {
-                throw failure;
-            }
+            requireDamagedLog(failure);
             return Optional.empty();
+        }
+    }
+
+    /** Throws any other failure of {@link #log} again. */
+    static void requireDamagedLog(CodedException failure) {
+        if (failure.code() != ErrorCode.CORRUPT_FILE) {
+            throw failure;
         }
     }
 

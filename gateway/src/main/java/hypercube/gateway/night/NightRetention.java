@@ -49,12 +49,15 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
             counted += log.isPresent() ? 1 : 0;
         }
         var needed = new ConcurrentLinkedQueue<ResultSeries.Entry>();
+        var failed = new ConcurrentLinkedQueue<NamedNight>();
         BackgroundThreads.forEach(List.copyOf(queriesOfOthers), QUERIES_AT_ONCE, Failable.asConsumer(query -> {
             var series = new ResultSeries(store, query, nights);
             needed.addAll(neededForTheLatest(series, nights));
             needed.addAll(neededForTheRecent(series, query, nights, queriesOfRecent));
+            failureAfterTheLatest(series, query, nights).ifPresent(failed::add);
         }));
         var kept = new HashSet<>(queriesOfRecent.keySet());
+        kept.addAll(failed);
         needed.forEach(result -> result.night().ifPresent(kept::add));
         return nights.stream().filter(night -> !kept.contains(night)).toList();
     }
@@ -96,10 +99,12 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
     private static ExpiredResults resultsOf(NamedNight night) throws IOException {
         Map<String, List<ResultOrigin>> origins = new ConcurrentHashMap<>();
         BackgroundThreads.forEach(
-                List.copyOf(night.queries(night.logUnlessDamaged())),
-                QUERIES_AT_ONCE,
-                Failable.asConsumer(
-                        query -> night.originOf(query).ifPresent(origin -> origins.put(query, List.of(origin)))));
+                List.copyOf(night.queries(night.logUnlessDamaged())), QUERIES_AT_ONCE, Failable.asConsumer(query -> {
+                    night.originOf(query).ifPresent(origin -> origins.put(query, List.of(origin)));
+                    if (!origins.containsKey(query) && MissingResults.isLost(night, query)) {
+                        origins.put(query, List.of(ResultOrigin.unknownIn(night)));
+                    }
+                }));
         return new ExpiredResults(origins);
     }
 
@@ -116,6 +121,28 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
             }
         }
         return needed;
+    }
+
+    /** The last night to have failed the query since the result that a night's readers get. It keeps them from that result. */
+    private static Optional<NamedNight> failureAfterTheLatest(
+            ResultSeries series, String query, List<NamedNight> nights) throws IOException {
+        int latest = 0;
+        while (latest < nights.size() && series.in(nights.get(latest)).isEmpty()) {
+            latest++;
+        }
+        if (latest == nights.size()) {
+            return Optional.empty();
+        }
+        int read = series.upTo(nights.get(latest), ResultOrigin.ANY_UNSWEPT)
+                .flatMap(ResultSeries.Entry::night)
+                .map(nights::indexOf)
+                .orElse(latest);
+        for (NamedNight night : nights.subList(0, read)) {
+            if (MissingResults.stopsReaders(night, query)) {
+                return Optional.of(night);
+            }
+        }
+        return Optional.empty();
     }
 
     /** A query that has failed may still be resumed. After a recent night's plain result, the later ones need no older. */

@@ -26,7 +26,7 @@ record NightVersion(long number, String load) {
     private static final Cache<Path, NightVersion> BY_FOLDER =
             CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
 
-    /** A night without a readable log has version 0, and so is later than no other. */
+    /** A night without a readable log has version 0, like one of an empty store. */
     static NightVersion of(NamedNight night) throws IOException {
         NightVersion version = BY_FOLDER.getIfPresent(night.folder());
         if (version == null) {
@@ -40,6 +40,10 @@ record NightVersion(long number, String load) {
             BY_FOLDER.put(night.folder(), version);
         }
         return version;
+    }
+
+    boolean isKnown() {
+        return number != BatchContext.NO_VERSION;
     }
 
     /** A store that was restored to an older version gives the later numbers to other loads. */

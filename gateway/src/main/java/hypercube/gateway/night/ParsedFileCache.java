@@ -12,15 +12,17 @@ import org.apache.hadoop.fs.Path;
 
 /** What has been read from files that each query of a night may need, for as long as a file keeps its time and length. */
 final class ParsedFileCache<T> {
-    private static final long MOST_FILE_BYTES = 16 << 20;
-
     private record State(Path file, long modified, long bytes) {}
 
-    private final Cache<State, T> parsed = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MOST_FILE_BYTES)
-            .<State, T>weigher((state, value) -> (int) Math.min(state.bytes, MOST_FILE_BYTES / 8))
-            .build();
+    private final Cache<State, T> parsed;
+
+    ParsedFileCache(long mostFileBytes) {
+        parsed = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(mostFileBytes)
+                .<State, T>weigher((state, value) -> (int) Math.min(state.bytes, mostFileBytes / 8))
+                .build();
+    }
 
     /** Empty if there is no such file. */
     Optional<T> get(Path file, IOSupplier<T> read) throws IOException {

@@ -13,8 +13,15 @@ import java.util.Optional;
  * reads only the reports that it needs.
  */
 public final class ResultSeries {
-    /** @param night empty if the result has expired */
-    public record Entry(ResultOrigin origin, Optional<NamedNight> night) {}
+    /**
+     * @param night empty if the result has expired
+     * @param damage why it can be neither read nor passed over
+     */
+    public record Entry(ResultOrigin origin, Optional<NamedNight> night, Optional<String> damage) {
+        Entry(ResultOrigin origin, Optional<NamedNight> night) {
+            this(origin, night, Optional.empty());
+        }
+    }
 
     private final Store store;
     private final String query;
@@ -56,14 +63,21 @@ public final class ResultSeries {
             NamedNight night = nights.get(place);
             if (latest.isPresent()) {
                 NightVersion version = NightVersion.of(night);
-                if (version.number() > later.version()
-                        || isAsLateAs(best, version.number())
-                        || version.isUndoneIn(store)) {
+                if (version.isKnown()
+                        && (version.number() > later.version()
+                                || isAsLateAs(best, version.number())
+                                || version.isUndoneIn(store))) {
                     continue;
                 }
             }
             for (Entry entry : entriesAt(night, countsStart || place > start)) {
                 if (entry.origin.mayPrecede(later)) {
+                    if (contradictsItsLog(entry)) {
+                        return Optional.of(new Entry(
+                                entry.origin,
+                                entry.night,
+                                Optional.of("its report and its night's log name different versions")));
+                    }
                     latest = latest.isPresent() ? latest : Optional.of(entry);
                     if (entry.origin.version() <= later.version() && !isAsLateAs(best, entry.origin.version())) {
                         best = Optional.of(entry);
@@ -79,9 +93,22 @@ public final class ResultSeries {
         var entries = new ArrayList<Entry>();
         if (withOwn) {
             in(night).ifPresent(entries::add);
+            if (entries.isEmpty() && MissingResults.isLost(night, query)) {
+                entries.add(new Entry(
+                        ResultOrigin.unknownIn(night), Optional.of(night), Optional.of("its report is lost")));
+            }
         }
         ExpiredResults.before(night).of(query).forEach(origin -> entries.add(new Entry(origin, Optional.empty())));
         return entries;
+    }
+
+    /** A report has no checksum, and a wrong version would make its result look like a back-test's. */
+    private static boolean contradictsItsLog(Entry entry) throws IOException {
+        if (entry.night.isEmpty() || entry.origin.version() == BatchContext.NO_VERSION) {
+            return false;
+        }
+        NightVersion logged = NightVersion.of(entry.night.get());
+        return logged.isKnown() && logged.number() != entry.origin.version();
     }
 
     private static boolean isAsLateAs(Optional<Entry> entry, long version) {

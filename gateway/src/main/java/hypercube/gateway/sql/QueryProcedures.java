@@ -30,6 +30,7 @@ import hypercube.spark.Hypercube;
 import hypercube.spark.limits.GatherBudget;
 import hypercube.spark.query.ExpectedQuery;
 import hypercube.spark.runtime.scope.PlanningLimit;
+import hypercube.spark.since.PartialColumns;
 import hypercube.store.ResultReport;
 import hypercube.store.catalog.ReplacedTables;
 import java.time.Duration;
@@ -129,7 +130,7 @@ final class QueryProcedures {
                     SinceClause.in(SweepClause.in(call.text("sql"))
                                     .map(SweepClause::query)
                                     .orElse(call.text("sql")))
-                            .ifPresent(since -> run.query().note("since", since.version()));
+                            .ifPresent(since -> noteSince(run, since, query));
                     noteParameters(call, run);
                     List<String> notes = ReplacedTables.notesOn(query);
                     if (!notes.isEmpty()) {
@@ -142,8 +143,18 @@ final class QueryProcedures {
 
     /** So a later night can tell a back-test's result from a plain one. */
     private static void noteParameters(ProcedureCall call, QueryLifecycle run) {
-        SweepClause.in(call.text("sql"))
-                .ifPresent(sweep -> run.query().note(ResultOrigin.SWEPT, sweep.parameters(call.session())));
+        SweepClause.in(call.text("sql")).ifPresent(sweep -> {
+            run.query().note(ResultOrigin.SWEPT, sweep.parameters(call.session()));
+            run.query().note(ResultOrigin.SWEPT_VALUES, sweep.digestOfValues(call.session()));
+        });
+    }
+
+    private static void noteSince(QueryLifecycle run, SinceClause since, Dataset<Row> query) {
+        run.query().note("since", since.version());
+        List<String> partial = PartialColumns.of(query.queryExecution().analyzed());
+        if (!partial.isEmpty()) {
+            run.query().note(ResultCall.PARTIAL_COLUMNS, partial);
+        }
     }
 
     /** So a report tells which nights were compared. */

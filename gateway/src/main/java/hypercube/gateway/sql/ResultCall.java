@@ -13,6 +13,7 @@ import hypercube.spark.sweep.SweptRow;
 import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,9 @@ record ResultCall(String function, String query, List<String> key, String night,
     static final String RESULTS = "results";
     static final String CHANGES = "result_changes";
 
+    /** The report's field for the columns that hold aggregates over only the new tuples. */
+    static final String PARTIAL_COLUMNS = "partial_columns";
+
     /** The rows that the call means now, for the session's reader and night. */
     ResultMark answer(SparkSession session) {
         return VersionCatalog.of(session).store().onDisk(() -> {
@@ -39,7 +43,7 @@ record ResultCall(String function, String query, List<String> key, String night,
             ResultLookup.Found present = lookup.in(Optional.ofNullable(night));
             Optional<SweptRow> row = rowToKeep(session, lookup, present);
             if (function.equals(RESULTS)) {
-                return marked(rowsOf(session, present, row).rows(), present.origin(), present.origin());
+                return marked(rowsOf(session, present, row).rows(), present, present.origin());
             }
             Optional<ResultLookup.Found> earlier = earlierThan(present, lookup);
             List<String> swept = earlier.filter(found -> row.isEmpty() && sweepsAlike(found, present))
@@ -47,7 +51,10 @@ record ResultCall(String function, String query, List<String> key, String night,
                     .orElse(List.of());
             Dataset<Row> changes = new ResultComparison(rowsOf(session, present, row), Optional.ofNullable(key), swept)
                     .with(earlier.map(found -> rowsOf(session, found, row.filter(any -> sweepsAlike(found, present)))));
-            return marked(changes, present.origin(), earlier.orElse(present).origin());
+            if (previous == null && present.origin().since() != null) {
+                changes = withoutGone(changes);
+            }
+            return marked(changes, present, earlier.orElse(present).origin());
         });
     }
 
@@ -90,6 +97,12 @@ record ResultCall(String function, String query, List<String> key, String night,
         return row.filter(any -> isSameSweep);
     }
 
+    /** An old row is missing from a result of only the new tuples, whether it has gone or not. */
+    private static Dataset<Row> withoutGone(Dataset<Row> changes) {
+        var change = changes.queryExecution().analyzed().output().last();
+        return changes.where(SparkInternals.columnOf(change).notEqual("gone"));
+    }
+
     private static boolean sweepsAlike(ResultLookup.Found one, ResultLookup.Found other) {
         return one.origin().parameters().equals(other.origin().parameters());
     }
@@ -105,11 +118,21 @@ record ResultCall(String function, String query, List<String> key, String night,
         return new ResultComparison.Side(found.result().toString(), rows);
     }
 
-    private ResultMark marked(Dataset<Row> rows, ResultOrigin present, ResultOrigin earlier) {
+    private ResultMark marked(Dataset<Row> rows, ResultLookup.Found found, ResultOrigin earlier) throws IOException {
+        ResultOrigin present = found.origin();
+        var partial = new ArrayList<String>();
+        if (present.since() != null) {
+            found.night()
+                    .reportOf(query)
+                    .orElseThrow()
+                    .path(PARTIAL_COLUMNS)
+                    .forEach(name -> partial.add(name.asText()));
+        }
         return ResultMark.of(
                 rows.queryExecution().analyzed(),
                 Json.write(this),
                 Math.max(present.version(), earlier.version()),
-                Optional.ofNullable(present.since()));
+                Optional.ofNullable(present.since()),
+                partial);
     }
 }

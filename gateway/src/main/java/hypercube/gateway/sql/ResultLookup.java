@@ -12,6 +12,7 @@ import hypercube.gateway.night.ResultSeries;
 import hypercube.gateway.night.RunningNight;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.result.KeptResult;
+import hypercube.store.ResultReport;
 import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
@@ -86,7 +87,19 @@ final class ResultLookup {
 
     /** The result with which that one is compared. Empty only if there has never been one, or its night was dropped. */
     Optional<Found> before(Found found) throws IOException {
-        Optional<ResultSeries.Entry> earlier = seriesOf(found.night).before(found.night, found.origin);
+        ResultSeries series = seriesOf(found.night);
+        Optional<ResultSeries.Entry> earlier = series.before(found.night, found.origin);
+        Optional<ResultOrigin> newerSweep = series.before(found.night, found.origin.withAnyValues())
+                .map(ResultSeries.Entry::origin)
+                .filter(found.origin::hasOtherValuesThan)
+                .filter(sweep ->
+                        earlier.stream().allMatch(other -> other.origin().version() < sweep.version()));
+        if (newerSweep.isPresent()) {
+            throw new CodedException(
+                    ErrorCode.BAD_SQL,
+                    "[BAD_ARGUMENT] The night %s swept %s over other values. Name the night to compare with, as in previous => '%1$s'."
+                            .formatted(newerSweep.get().night(), query));
+        }
         return earlier.isEmpty()
                 ? Optional.empty()
                 : Optional.of(opened(earlier.get(), "the night before " + found.night.place()));
@@ -94,9 +107,9 @@ final class ResultLookup {
 
     /** The earlier result that makes this one look like a back-test: of other parameters, or of a later version. */
     Optional<ResultOrigin> displacedBy(Found found) throws IOException {
-        var lateAsCanBe = new ResultOrigin("", Long.MAX_VALUE, found.origin.parameters(), found.origin.since());
         return seriesOf(found.night)
-                .before(found.night, lateAsCanBe)
+                .before(found.night, found.origin.atVersion(Long.MAX_VALUE))
+                .map(this::requireSound)
                 .map(ResultSeries.Entry::origin)
                 .filter(found.origin::isBackTestOf);
     }
@@ -172,6 +185,7 @@ final class ResultLookup {
     }
 
     private Found opened(ResultSeries.Entry entry, String asked) throws IOException {
+        requireSound(entry);
         Optional<KeptResult> result =
                 entry.night().isPresent() ? entry.night().get().resultOf(query) : Optional.empty();
         if (result.isEmpty()) {
@@ -181,6 +195,15 @@ final class ResultLookup {
         }
         String choice = asked + owner.map(analyst -> " of " + analyst).orElse("");
         return new Found(entry.night().get(), entry.origin(), result.get().askedAs(choice));
+    }
+
+    private ResultSeries.Entry requireSound(ResultSeries.Entry entry) {
+        if (entry.damage().isPresent()) {
+            throw ResultReport.damaged(
+                    entry.night().orElseThrow().place() + "/" + query,
+                    entry.damage().get());
+        }
+        return entry;
     }
 
     private void requireNoFailureIn(List<NamedNight> passedOver, Found found) throws IOException {

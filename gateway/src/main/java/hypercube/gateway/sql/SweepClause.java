@@ -1,13 +1,16 @@
 package hypercube.gateway.sql;
 
+import com.google.common.hash.Hashing;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.spark.sweep.Sweep;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 
 /**
@@ -39,8 +42,17 @@ public record SweepClause(String values, String query) {
     }
 
     List<String> parameters(SparkSession session) {
-        return session.withActive(() -> Sweep.parametersOf(
-                Failable.get(() -> session.sessionState().sqlParser().parseQuery(values))));
+        return session.withActive(() -> Sweep.parametersOf(parsedValues(session)));
+    }
+
+    /** It is the same for the same rows, in any order and spacing. */
+    String digestOfValues(SparkSession session) {
+        String rows = session.withActive(() -> Sweep.rowsOf(parsedValues(session)));
+        return Hashing.sha256().hashString(rows, StandardCharsets.UTF_8).toString();
+    }
+
+    private LogicalPlan parsedValues(SparkSession session) {
+        return Failable.get(() -> session.sessionState().sqlParser().parseQuery(values));
     }
 
     public String text() {

@@ -16,6 +16,7 @@ import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A damaged result, night, table, view or function gives no rows, stops no other, and can be removed. */
 @Tag("slow")
@@ -91,8 +93,49 @@ class DamagedRecordsTest {
     }
 
     @Test
-    void aNightWhoseLogIsEmpty() throws IOException {
-        Files.writeString(night("first", "SELECT 1").resolve("night.json"), "");
+    void aComparisonDoesNotPassOverADamagedResult() throws IOException {
+        night("monday", "SELECT n FROM sound");
+        Path result = night("tuesday", "SELECT n + 1 AS n FROM sound").resolve("q");
+        night("wednesday", "SELECT n + 1 AS n FROM sound");
+        change(result.resolve("_report.json"), report -> report.replace("\"version\":", "\"version\":9"));
+        assertCorrupt("FROM result_changes('q')");
+        FileUtils.deleteDirectory(result.toFile());
+        assertCorrupt("FROM result_changes('q')");
+        assertEquals("monday,admin", rows("CALL expire_nights(keep => 1)"));
+        assertCorrupt("FROM result_changes('q')");
+    }
+
+    @Test
+    void norOverANightWhoseLogIsEmpty() throws IOException {
+        long old = VersionCatalog.of(session).store().latest().orElseThrow().number();
+        session.sql("INSERT INTO sound VALUES (2)");
+        Files.writeString(night("tuesday", "FROM sound").resolve("night.json"), "");
+        session.conf().set(VersionCatalog.VERSION, old);
+        try {
+            night("back-test", "FROM sound");
+        } finally {
+            session.conf().unset(VersionCatalog.VERSION);
+        }
+        night("wednesday", "FROM sound");
+        assertEquals("", rows("SELECT n FROM result_changes('q') WHERE change = 'new'"));
+    }
+
+    @Test
+    void aStatementForAViewOrAFunctionLeavesADamagedTableAlone() throws IOException {
+        session.sql("CREATE TABLE t AS SELECT 1 AS n");
+        damageSnapshotOf("t");
+        for (String sql : List.of("DROP VIEW t", "DROP FUNCTION t", "CREATE OR REPLACE VIEW t AS SELECT 1 AS n")) {
+            var failure = CodedFailure.of(assertThrows(Exception.class, () -> session.sql(sql)));
+            assertTrue(failure.message().contains("t is a table"), failure.message());
+        }
+        session.sql("DROP TABLE t");
+        session.sql("CALL expire(keep => 1, older_than_hours => 0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(?s).+", "queries", "status"})
+    void aNightWhoseLogHasLostSomeText(String lost) throws IOException {
+        change(night("first", "SELECT 1").resolve("night.json"), log -> log.replaceAll(lost, ""));
         night("second", "SELECT 2");
         assertEquals(
                 "first,damaged second,complete",
@@ -119,6 +162,7 @@ class DamagedRecordsTest {
         session.sql("CREATE " + created);
         damageSnapshotOf(name);
         assertTrue(rows("SHOW TABLES").contains("sound"));
+        assertEquals("", rows("SHOW VIEWS"));
         assertTrue(rows("SHOW TABLE EXTENDED LIKE '*'").contains("sound"));
         assertCorrupt("INSERT INTO %s VALUES (2)".formatted(name));
         assertCorrupt("CALL compact('%s')".formatted(name));

@@ -16,6 +16,7 @@ import hypercube.gateway.night.NamedNights;
 import hypercube.store.Backup;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,6 +160,74 @@ class ResultsTest {
         night("again", Map.of("q", "SWEEP (VALUES (1), (2) AS p(low)) " + mules));
         night("wednesday", Map.of("reader", "FROM results('q')"));
         assertEquals("2 3", rows("FROM results('reader')"));
+    }
+
+    @Test
+    @KnownIssue(name = "failed-back-test-stops-readers", failsWith = "failed in the night trial")
+    void aNightPassesOverABackTestThatHasFailed() {
+        night("week", Map.of("watched", "SELECT 1"));
+        night("trial", Map.of("watched", "SWEEP (VALUES (0), (1) AS p(days)) SELECT 1 / :days AS n"));
+        assertEquals(Map.of(), errorsIn(night("daily", Map.of("alerts", "FROM results('watched')"))));
+    }
+
+    @Test
+    void aSweepIsNotComparedWithOneOverOtherValues() {
+        String sweep = "SWEEP (VALUES %s AS p(low)) SELECT id FROM range(4) WHERE id >= :low";
+        night("first", Map.of("q", sweep.formatted("(1), (3)")));
+        night("second", Map.of("q", sweep.formatted("(2), (3)")));
+        assertFails("previous => 'first'", "FROM result_changes('q')");
+        night("third", Map.of("q", sweep.formatted("(3),(2)")));
+        assertEquals("", rows("SELECT id FROM result_changes('q') WHERE change <> 'continuing'"));
+
+        night("monday", Map.of("q", "FROM range(2, 4)"));
+        night("fourth", Map.of("q", sweep.formatted("(0), (3)")));
+        night("fifth", Map.of("q", sweep.formatted("(1), (2)")));
+        assertEquals("1,1", rows("SELECT low, id FROM result_changes('q', 'id', 'fifth') WHERE change = 'new'"));
+        assertFails("night => 'monday'", "FROM result_changes('q')");
+    }
+
+    @Test
+    void aChainUnderSinceDoesNotTestAnAggregateOfTheNewTuples() {
+        session.sql("CREATE TABLE paid AS SELECT 1L AS src FROM range(4)");
+        long before = VersionCatalog.of(session).store().latest().orElseThrow().number();
+        session.sql("INSERT INTO paid VALUES (1)");
+        var queries = new TreeMap<>(Map.of(
+                "counts", "SELECT src, count(*) AS n FROM paid GROUP BY src",
+                "shown", "SELECT DISTINCT src, n + 1 AS m FROM results('counts') JOIN paid USING (src) WHERE src > 0",
+                "keys", "SELECT src FROM results('shown') WHERE src = 1",
+                "x/direct", "SELECT src FROM results('counts') WHERE n >= 5",
+                "x/joined", "SELECT c.src FROM results('counts') c JOIN paid p ON c.n > p.src",
+                "x/later", "SELECT src FROM results('shown') WHERE m >= 5",
+                "x/summed", "SELECT src, sum(n) FROM results('counts') GROUP BY src HAVING sum(n) >= 5"));
+        queries.replaceAll((name, sql) -> "SINCE VERSION " + before + " " + sql);
+        Map<String, String> errors = errorsIn(night("new", queries));
+        assertEquals("[x/direct, x/joined, x/later, x/summed]", errors.keySet().toString(), errors.toString());
+        errors.values().forEach(message -> assertTrue(message.contains("it tests an aggregate"), message));
+        assertEquals("1,2", rows("FROM results('shown')"));
+    }
+
+    @Test
+    void aResultOfNewTuplesDoesNotShowThatARowIsAbsent() {
+        session.sql("CREATE TABLE payer AS SELECT 1L AS id");
+        long first =
+                night("monday", Map.of("known", "FROM payer")).get("version").asLong();
+        session.sql("INSERT INTO payer VALUES (2)");
+        String since = "SINCE VERSION " + first + " ";
+        night("noon", Map.of("known", since + "FROM payer", "changes", since + "FROM result_changes('known')"));
+        assertEquals("2,new", rows("FROM results('changes')"));
+        assertEquals("1,gone 2,new", rows("FROM result_changes('known', previous => 'monday')"));
+
+        session.sql("INSERT INTO payer VALUES (1), (2)");
+        var queries = new TreeMap<>(Map.of(
+                "today", "FROM payer",
+                "joined", "FROM payer JOIN results('known') USING (id)",
+                "x/anti", "FROM results('today') ANTI JOIN results('known') USING (id)",
+                "x/chained", "SELECT id FROM results('today') WHERE id NOT IN (FROM results('known'))",
+                "x/unknown", "SELECT id FROM payer WHERE id NOT IN (FROM results('known'))"));
+        queries.replaceAll((name, sql) -> "SINCE VERSION " + (first + 1) + " " + sql);
+        Map<String, String> errors = errorsIn(night("evening", queries));
+        assertEquals("[x/anti, x/chained, x/unknown]", errors.keySet().toString(), errors.toString());
+        errors.values().forEach(message -> assertTrue(message.contains("what a stored result lacks"), message));
     }
 
     @Test
@@ -361,6 +430,16 @@ class ResultsTest {
         assertEquals(5, foldersOfNights().size());
         assertEquals("", rows("CALL expire_nights(keep => 1, grace_hours => 0)"));
         assertEquals(4, foldersOfNights().size());
+    }
+
+    @Test
+    void expiryKeepsTheFailureThatMakesAResultStale() {
+        night("week1", Map.of("watched", "SELECT 1"));
+        night("week2", Map.of("watched", FAILING));
+        night("week3", Map.of("watched", FAILING));
+        night("monday", Map.of("daily", "SELECT 1"));
+        assertEquals("week2,admin", rows("CALL expire_nights(keep => 1)"));
+        assertFails("watched failed in the night week3", "FROM results('watched')");
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
  * @param call is for whoever must ask it again
  * @param version the rows were made from this version of the tables, or from earlier ones
  * @param since present if each row stands for tuples that are new after this version
+ * @param partial the places of the columns that hold aggregates over only those tuples
  * @param isSettled whether the query has begun to run, and so keeps these rows
  * @param isUnderSince whether `since` has rewritten the query for the age of these rows, so that no others can stand in
  */
@@ -24,11 +25,12 @@ final case class ResultMark(
     call: String,
     version: Long,
     since: Option[Long],
+    partial: Seq[Int],
     isSettled: Boolean,
     isUnderSince: Boolean) {
 
   def plan: LogicalPlan = {
-    val fields = Seq[Any](call, version, since.getOrElse(""), isSettled, isUnderSince).map(_.toString)
+    val fields = (Seq[Any](call, version, since.getOrElse(""), isSettled, isUnderSince) ++ partial).map(_.toString)
     SubqueryAlias(AliasIdentifier(ResultMark.Name, fields), rows)
   }
 
@@ -41,14 +43,25 @@ object ResultMark {
   private val Name = "__stored_result"
   private val IsAsked = TreeNodeTag[Unit]("hypercube.results_asked")
 
-  def of(rows: LogicalPlan, call: String, version: Long, since: Optional[java.lang.Long]): ResultMark =
-    ResultMark(rows, call, version, since.toScala.map(_.longValue), isSettled = false, isUnderSince = false)
+  def of(
+      rows: LogicalPlan,
+      call: String,
+      version: Long,
+      since: Optional[java.lang.Long],
+      partialColumns: java.util.List[String]): ResultMark = {
+    val partial = rows.output.zipWithIndex.collect {
+      case (column, place) if partialColumns.contains(column.name) => place
+    }
+    ResultMark(rows, call, version, since.toScala.map(_.longValue), partial, isSettled = false, isUnderSince = false)
+  }
 
   /** Replaces each mark, also in subqueries. */
   def replaced(plan: LogicalPlan, change: JavaFunction[ResultMark, LogicalPlan]): LogicalPlan =
     plan.transformUpWithSubqueries {
-      case SubqueryAlias(AliasIdentifier(Name, Seq(call, version, since, isSettled, isUnderSince)), rows) =>
-        change(ResultMark(rows, call, version.toLong, since.toLongOption, isSettled.toBoolean, isUnderSince.toBoolean))
+      case SubqueryAlias(AliasIdentifier(Name, Seq(call, version, since, settled, underSince, places @ _*)), rows) =>
+        val partial = places.map(_.toInt)
+        change(
+          ResultMark(rows, call, version.toLong, since.toLongOption, partial, settled.toBoolean, underSince.toBoolean))
     }
 
   /** For a resolution rule. Replaces, once, the marks in each view of a DataFrame that this analysis has looked up. */

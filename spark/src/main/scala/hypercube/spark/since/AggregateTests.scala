@@ -13,8 +13,10 @@ import org.apache.spark.sql.types.{DoubleType, NumericType}
  *
  * It follows each aggregate through the plan. A value that depends on one may be shown, sorted by, aggregated again,
  * and used in the four basic operations. Every other use is refused, also by a step or a function that is not known here.
+ *
+ * @param readsWholeTables whether the plan joins a result's new rows with all rows of its tables
  */
-private final class AggregateTests(version: Long) {
+private final class AggregateTests(version: Long, readsWholeTables: Boolean = false) {
   import AggregateTests._
 
   /** @param query with its WITH clauses inlined, and its own uses of `since` not yet expanded */
@@ -25,6 +27,8 @@ private final class AggregateTests(version: Long) {
   /** @param isExclusion whether the plan reads all rows, and gives those that NOT IN or NOT EXISTS rules out */
   private def follow(step: LogicalPlan, isExclusion: Boolean): Aggregates = step match {
     case _ if !isNarrowed(step) => Aggregates()
+    case known: KnownRows if known.partial.nonEmpty => storedIn(known)
+    case known: KnownRows => new AggregateTests(version, readsWholeTables = true).follow(known.rows, isExclusion)
     case _ =>
       val inputs = step match {
         case Join(left, right, LeftAnti, _, _) => Seq(follow(left, isExclusion = false), follow(right, !isExclusion))
@@ -61,6 +65,7 @@ private final class AggregateTests(version: Long) {
 
   /** Whether the plan reads a table whose old rows the query has not already left out with a `since` of its own. */
   private def isNarrowed(plan: LogicalPlan): Boolean = plan match {
+    case _ if readsWholeTables => ResultsByAge.holdsPartial(plan)
     case Since(own, _) if own >= version => false
     case _: LeafNode => TuplesByAge.readsVersions(plan)
     case _ => (plan.children ++ plan.subqueries).exists(isNarrowed)
@@ -75,6 +80,24 @@ private final class AggregateTests(version: Long) {
 }
 
 private object AggregateTests {
+
+  /** The columns that depend on an aggregate, in a plan whose stored results are [[KnownRows]]. */
+  def aggregatedIn(plan: LogicalPlan): Seq[Attribute] = plan.output.filter(carriedBy(plan).feed)
+
+  private def carriedBy(step: LogicalPlan): Aggregates = {
+    val below = (step.children ++ step.subqueries).map(carriedBy).foldLeft(Aggregates())(_ ++ _)
+    step match {
+      case known: KnownRows => storedIn(known)
+      case _: Union => below.inPlaces(step.output, step.children.map(_.output.map(below.feed)))
+      case expand: Expand => below.inPlaces(expand.output, expand.projections.map(_.map(below.feed)))
+      case _ => below.after(step)
+    }
+  }
+
+  private def storedIn(result: KnownRows): Aggregates = {
+    val columns = result.partial.map(result.output(_).exprId).toSet
+    Aggregates(columns, bare = columns)
+  }
 
   private def widens(cast: Cast): Boolean =
     Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.dataType == DoubleType

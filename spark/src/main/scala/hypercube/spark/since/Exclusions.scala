@@ -11,8 +11,12 @@ import org.apache.spark.sql.catalyst.plans.logical._
  * let an old tuple through, and `since` would not report that tuple. [[AggregateTests]] has checked their aggregates.
  */
 private object Exclusions {
-  def requireGrowing(plan: LogicalPlan): Unit = if (followsLoads(plan)) {
+  def requireGrowing(plan: LogicalPlan): Unit = {
     ResultsByAge.requireWhole(plan)
+    if (followsLoads(plan)) requireKeptRows(plan)
+  }
+
+  private def requireKeptRows(plan: LogicalPlan): Unit = {
     if (!keepsRows(plan))
       Since.refuse(
         s"a new row may take a row out of its NOT IN, NOT EXISTS or anti join (${plan.nodeName}), and so let an old tuple through")

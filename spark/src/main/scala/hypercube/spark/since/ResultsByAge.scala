@@ -1,6 +1,7 @@
 package hypercube.spark.since
 
 import hypercube.spark.logical.{ListedRings, ResultMark}
+import org.apache.spark.sql.catalyst.expressions.{Not, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical._
 
@@ -14,11 +15,21 @@ private object ResultsByAge {
   def hiddenIn(plan: LogicalPlan, version: Long): LogicalPlan = {
     val hidden = ResultMark.replaced(plan, known(_, version))
     requireOnePerTuple(hidden)
-    hidden.transformUpWithSubqueries { case step if hasOnlyNewTuples(step) => KnownRows(step, areNew = true) }
+    hidden.transformUpWithSubqueries {
+      case step if hasOnlyNewTuples(step) =>
+        searchedForAbsence(step).foreach(requireWhole)
+        KnownRows(step, areNew = true)
+    }
+  }
+
+  /** Whether the plan reads a result with aggregates over only the new tuples. */
+  def holdsPartial(plan: LogicalPlan): Boolean = plan.exists {
+    case known: KnownRows => known.partial.nonEmpty || holdsPartial(known.rows)
+    case step => step.subqueries.exists(holdsPartial)
   }
 
   /** A result of new tuples cannot tell that a row has no partner. */
-  def requireWhole(plan: LogicalPlan): Unit = if (holdsNew(plan))
+  def requireWhole(plan: LogicalPlan): Unit = if (lacksOld(plan))
     Since.refuse(
       "it asks what a stored result lacks, in a NOT IN, NOT EXISTS, anti join or outer join, and that result has only new tuples")
 
@@ -28,7 +39,11 @@ private object ResultsByAge {
       Since.refuse(
         s"it reads a stored result of version ${result.version}, which may have both old and new rows. " +
           s"Put since(TABLE(...), $version) around the tables whose new rows you mean")
-    KnownRows(result.copy(isUnderSince = true).plan, areNew)
+    KnownRows(
+      result.copy(isUnderSince = true).plan,
+      areNew,
+      result.since.isDefined,
+      if (areNew) result.partial else Nil)
   }
 
   private def requireOnePerTuple(step: LogicalPlan): Unit = step match {
@@ -49,7 +64,20 @@ private object ResultsByAge {
     case _ => false
   }
 
-  private def isNew(step: LogicalPlan): Boolean = PartialFunction.cond(step) { case KnownRows(_, true) => true }
+  private def searchedForAbsence(step: LogicalPlan): Seq[LogicalPlan] = step match {
+    case Join(_, right, LeftOuter | LeftAnti, _, _) => Seq(right)
+    case Join(left, _, RightOuter, _, _) => Seq(left)
+    case _ =>
+      val negated = step.expressions.flatMap(_.collect { case Not(test) => test })
+      negated.flatMap(_.collect { case subquery: SubqueryExpression => subquery.plan })
+  }
+
+  private def lacksOld(plan: LogicalPlan): Boolean = plan.exists {
+    case known: KnownRows => known.areNew || known.lacksOld
+    case step => step.subqueries.exists(lacksOld)
+  }
+
+  private def isNew(step: LogicalPlan): Boolean = PartialFunction.cond(step) { case known: KnownRows => known.areNew }
 
   private def holdsNew(plan: LogicalPlan): Boolean =
     plan.exists(step => isNew(step) || step.subqueries.exists(holdsNew))

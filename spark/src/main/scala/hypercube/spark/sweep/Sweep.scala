@@ -54,6 +54,12 @@ object Sweep {
 
   def parametersOf(values: LogicalPlan): java.util.List[String] = tableOf(values).output.map(_.name).asJava
 
+  /** The table's rows as text, in an order that does not depend on theirs. */
+  def rowsOf(values: LogicalPlan): String = {
+    val table = tableOf(values)
+    table.data.map(row => table.output.indices.map(valueOf(table, row, _).sql).mkString(", ")).sorted.mkString("\n")
+  }
+
   /** A resolution rule. */
   final class Expand extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.resolveOperators { case sweep: Sweep =>
