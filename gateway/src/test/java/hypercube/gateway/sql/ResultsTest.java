@@ -171,6 +171,17 @@ class ResultsTest {
     }
 
     @Test
+    @KnownIssue(name = "whole-night-reads-new-tuples", failsWith = "lacks the old rows")
+    void aWholeNightDoesNotTakeTheNewTuplesForAllRows() {
+        session.sql("CREATE TABLE large AS SELECT 1L AS id");
+        long first = night("monday", Map.of("q", "FROM large")).get("version").asLong();
+        session.sql("INSERT INTO large VALUES (2)");
+        night("noon", Map.of("q", "SINCE VERSION " + first + " FROM large"));
+        var errors = errorsIn(night("tuesday", Map.of("reader", "FROM results('q')")));
+        assertFalse(errors.isEmpty() && rows("FROM results('reader')").equals("2"), "lacks the old rows");
+    }
+
+    @Test
     void aSweepIsNotComparedWithOneOverOtherValues() {
         String sweep = "SWEEP (VALUES %s AS p(low)) SELECT id FROM range(4) WHERE id >= :low";
         night("first", Map.of("q", sweep.formatted("(1), (3)")));
