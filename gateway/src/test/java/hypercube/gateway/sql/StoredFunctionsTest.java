@@ -311,6 +311,13 @@ class StoredFunctionsTest {
         assertEquals(1, rarest.getLong(0));
     }
 
+    @Test
+    @KnownIssue(name = "guarded-argument-is-checked", failsWith = "would be rounded")
+    void anArgumentIsNotCheckedInARowThatSkipsTheCall() {
+        String sql = "SELECT if(id % 2 = 0, sent(id / 2), 0) FROM pay";
+        assertEquals("0 0 0 110 95", assertDoesNotThrow(() -> firstColumn(sql)));
+    }
+
     private void assertRefused(String sql, String words) {
         String message = CodedFailure.of(assertThrows(Exception.class, () -> firstColumn(sql)))
                 .message();
