@@ -14,7 +14,9 @@
 **Fix.** Before resolution, `OrderClausesOfGroupings` lifts the generator above HAVING and the windows, and adds what the later clauses need to the aggregate as hidden columns. `SelectFromGroups` drops those again. Mending the plan afterwards would be too late, since the casts have by then been chosen for the wrong column.
 
 The rule knows Spark's built-in aggregates and generators by their names. A user's own aggregate in ORDER BY, and a DataFrame that is sorted in a later step, are still resolved as in Spark.
+A second tester found two orders that Spark resolves and the rule refused: `grouping` of an alias, and a key that GROUP BY names by its ordinal. The rule now leaves the first to Spark, and compares calls without case or qualifier.
+That tester also showed `current_date` taken for a generated column, so that its test came after the window, and `GROUP BY 1` grouping by the argument of `explode`, as it does in Spark. The first is mended, and the second is refused.
 
 **Test.** `GroupedClausesTest`. Spark's own SQL tests record the third refusal as the golden result of 24 statements, which now give DuckDB's rows and are listed in `exceptions.txt`.
 
-**Cost.** None is known. Other groupings keep their plans.
+**Cost.** Beside a generator, HAVING no longer reads a window's alias, nor the generated column from inside a subquery. DuckDB refuses both too.

@@ -9,6 +9,7 @@
 **Fix.** `KeepGuardsFirst` marks the right operand of an AND or OR as a branch, if it has such a value and that value may fail.
 
 Spark's setting `subexpressionElimination.skipForShortcutExpr` answers the first query too. By its source, it skips only part of a longer chain, does nothing for `BETWEEN`, and computes the branches of a `CASE` ahead if that is the left operand.
+A grouping whose key has an AND or an OR is left as it was, since a tester showed that the mark keeps Spark from matching a key that is selected in the other order.
 
 **Test.** `ValidQueriesTest.aRepeatedDivisionThatAnOperandGuards`.
 

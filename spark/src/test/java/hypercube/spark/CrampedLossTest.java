@@ -73,7 +73,7 @@ class CrampedLossTest {
     }
 
     @Test
-    void aNightHasItsWholeLayoutUntilALossAndThenGoesOnWithASmallerOne() {
+    void aNightHasItsWholeLayoutUntilALossAndThenGoesOnWithASmallerOne() throws Exception {
         Runnable leave = StandingLayout.attend(spark);
         expectQueries();
         assertEquals(1, Outcome.of(spark, REPORT).reducedBlocks());
@@ -88,6 +88,10 @@ class CrampedLossTest {
         assertEquals(1, Outcome.of(spark, HUNT).assertAnswer(expected).reducedBlocks());
         var told = Hypercube.layoutShortfall(spark).orElseThrow();
         assertTrue(told.contains("the column memo"), told);
+
+        executors.keep(3);
+        executors.awaitGreeted(3);
+        assertEquals(1, Outcome.of(spark, REPORT).reducedBlocks(), "It has grown with the cluster");
         leave.run();
     }
 

@@ -3,7 +3,10 @@ package hypercube.spark;
 import static hypercube.spark.SmallPayments.assertAgreesWithDuckDb;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import java.sql.SQLException;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -46,6 +49,39 @@ class GroupedClausesTest {
     void havingStillTestsAGeneratedColumn(String alias, String name) {
         var query = "SELECT src, explode(collect_list(dst)) %s FROM transfers GROUP BY src HAVING %s > 1 AND %s";
         assertSameRows(query.formatted(alias, name, "count(*) > 1"), query.formatted(alias, name, "src <= 3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ROLLUP (k) ORDER BY grouping(k), k
+            1 HAVING COUNT(*) > 0 ORDER BY count(*), abs(src)
+            k HAVING count(*) > 0 ORDER BY count(*), ABS(transfers.src)
+            """)
+    void anOrderThatSparkResolvesStays(String groups) {
+        var query = "SELECT abs(src) AS k, count(*) AS n FROM transfers GROUP BY " + groups;
+        assertEquals(stock.sql(query).collectAsList(), fixed.sql(query).collectAsList());
+    }
+
+    @Test
+    void aTestOfTheDateComesBeforeTheWindow() {
+        var query =
+                "SELECT src, count(*) OVER (), %s FROM transfers GROUP BY src HAVING src > 1 OR current_date IS NULL";
+        assertSameRows(query.formatted("explode(array(7))"), query.formatted("7"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "1 HAVING count(*) > 1", "ROLLUP (1)", "ALL ORDER BY count(*)"})
+    void aGeneratorIsNoKey(String groups) {
+        var query = "SELECT explode(array(src, dst)), count(*) FROM transfers GROUP BY " + groups;
+        var refusal = assertThrows(CodedException.class, () -> fixed.sql(query));
+        assertEquals(ErrorCode.BAD_SQL, refusal.code());
+    }
+
+    @Test
+    void aKeyMayBeSelectedInTheOtherOrder() {
+        var query =
+                "SELECT id + 1 BETWEEN 5 AND 30 AND dst > 0 FROM transfers GROUP BY dst > 0 AND id + 1 BETWEEN 5 AND 30";
+        assertSameRows(query, query);
     }
 
     @Test

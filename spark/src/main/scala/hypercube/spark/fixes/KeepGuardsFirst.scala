@@ -43,6 +43,8 @@ private object KeepGuardsFirst {
       if (!SparkFixesExtension.appliesTo(plan)) plan
       else
         plan.transformUpWithSubqueries {
+          // Spark matches such a key with a selected value in either order, which a mark would prevent.
+          case step: Aggregate if step.groupingExpressions.exists(_.containsAnyPattern(AND, OR)) => step
           case step @ (_: Project | _: Aggregate) if step.resolved =>
             val isAtRisk = isAtRiskIn(step)
             step.transformExpressionsUpWithPruning(_.containsAnyPattern(AND, OR)) {

@@ -1,7 +1,10 @@
 package hypercube.spark.fixes
 
+import java.util.Locale
+
 import scala.collection.mutable
 
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.fixes.BuiltInCalls.{isAggregate, isGenerator, nameOf}
 import org.apache.spark.sql.catalyst.analysis._
 import org.apache.spark.sql.catalyst.expressions._
@@ -21,16 +24,26 @@ private object OrderClausesOfGroupings extends Rule[LogicalPlan] with PredicateH
   /** Spark Connect finds a DataFrame's columns by this tag, so a node that has it must keep its output. */
   private val DataFrameId = TreeNodeTag[Long]("plan_id")
 
+  private val UsualOutput = "(?i)col[0-9]*|c[0-9]+|pos|key|value".r
+
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.resolveOperatorsDown {
+        case Sort(_, _, Clauses(groups), _) if groups.hasGeneratorAsKey => refuseGeneratedKey()
+        case Clauses(groups) if groups.hasGeneratorAsKey => refuseGeneratedKey()
         case sort @ Sort(order, _, child @ Clauses(groups), _)
             if child.getTagValue(DataFrameId).isEmpty && groups.misreads(order) =>
           val rewrite = new Rewrite(groups)
           sort.copy(order = order.map(rewrite.sortKey), child = rewrite.result)
         case Clauses(groups) if groups.misplacesGenerator || groups.misreadsHaving => new Rewrite(groups).result
       }
+
+  /** Spark would group by the generator's argument. */
+  private def refuseGeneratedKey(): Nothing = throw new CodedException(
+    ErrorCode.BAD_SQL,
+    "GROUP BY cannot name a generator such as explode, which runs after the grouping. Generate the rows in a subquery, or with LATERAL VIEW."
+  )
 
   private final case class Clauses(aggregate: Aggregate, having: Option[Expression]) {
     val items: Seq[NamedExpression] = aggregate.aggregateExpressions
@@ -47,17 +60,32 @@ private object OrderClausesOfGroupings extends Rule[LogicalPlan] with PredicateH
         case _ => None
       }
 
+    def hasGeneratorAsKey: Boolean = generator.exists { case (item, call) =>
+      keys.exists {
+        case place: UnresolvedOrdinal => items.lift(place.ordinal - 1).contains(item)
+        case name: UnresolvedAttribute =>
+          name.equalsIgnoreCase("ALL") && aggregatesIn(call).isEmpty && namesIn(call).nonEmpty
+        case _ => false
+      }
+    }
+
     def misplacesGenerator: Boolean =
       (having.nonEmpty || keys != aggregate.groupingExpressions) && generator.nonEmpty
 
     def misreadsHaving: Boolean = hasWindow && having.exists(aggregatesIn(_).exists(isGroupingCall))
 
-    def misreads(order: Seq[SortOrder]): Boolean =
-      order.flatMap(aggregatesIn).exists(call => isFarFromSort || readsAny(call, aliasesOf(items)))
+    /** In `grouping`, an alias means a key, which it does only in ORDER BY. */
+    def misreads(order: Seq[SortOrder]): Boolean = {
+      val calls = order.flatMap(aggregatesIn)
+      val overAliases = calls.filter(readsAny(_, aliasesOf(items)))
+      !overAliases.exists(isGroupingCall) && (overAliases.nonEmpty || calls.nonEmpty && isFarFromSort)
+    }
+
+    def selects(value: Expression): Boolean = items.flatMap(_.children).map(spelling).contains(spelling(value))
 
     /** Spark also puts a projection above a HAVING that has an aggregate of its own. */
     private def isFarFromSort: Boolean = hasWindow || generator.nonEmpty ||
-      having.exists(aggregatesIn(_).exists(call => !items.exists(_.children == Seq(call))))
+      having.exists(aggregatesIn(_).exists(!selects(_)))
 
     def hasWindow: Boolean = items.exists(_.exists(_.isInstanceOf[WindowExpression]))
   }
@@ -79,7 +107,13 @@ private object OrderClausesOfGroupings extends Rule[LogicalPlan] with PredicateH
 
     def sortKey(key: SortOrder): SortOrder = key.copy(child = hiding(key.child) {
       case call: UnresolvedFunction if isAggregate(call) => true
-      case value => groups.keys.contains(value) && namesIn(value).nonEmpty && !readsAny(value, aliasesOf(groups.items))
+      case value =>
+        // A bare name may be a result's, and mean another column in the input.
+        def isComputed =
+          value.children.nonEmpty && (groups.keys.map(spelling).contains(spelling(value)) || groups.selects(value))
+        (groups.keys.contains(value) || isComputed) && namesIn(value).nonEmpty && !readsAny(
+          value,
+          aliasesOf(groups.items))
     })
 
     /** Comes after every `sortKey`. The hidden columns go last, so that the ordinals of GROUP BY stay right. */
@@ -119,7 +153,10 @@ private object OrderClausesOfGroupings extends Rule[LogicalPlan] with PredicateH
         case item: UnresolvedAlias =>
           val others = groups.items.filter(_ != item)
           val known = aliasesOf(others) ++ (groups.keys ++ others).flatMap(namesIn).flatMap(_.nameParts)
-          namesIn(condition).exists(name => !name.nameParts.exists(part => known.exists(conf.resolver(_, part))))
+          // It could also be a variable or `current_date`, whose test must come before the windows.
+          namesIn(condition)
+            .filter(name => !groups.hasWindow || UsualOutput.matches(name.nameParts.head))
+            .exists(name => !name.nameParts.exists(part => known.exists(conf.resolver(_, part))))
         case item => readsAny(condition, aliasesOf(Seq(item)))
       }
 
@@ -132,6 +169,12 @@ private object OrderClausesOfGroupings extends Rule[LogicalPlan] with PredicateH
       hidden += Alias(value, SelectFromGroups.hiddenName(hidden.size))()
       column(hidden.last.name)
     }
+  }
+
+  /** Without case or qualifiers. Taking two values for one only has the aggregate compute one more, or leaves them to Spark. */
+  private def spelling(value: Expression): Expression = value.transformUp {
+    case name: UnresolvedAttribute => column(name.nameParts.last.toLowerCase(Locale.ROOT))
+    case call: UnresolvedFunction => call.copy(nameParts = call.nameParts.map(_.toLowerCase(Locale.ROOT)))
   }
 
   private def column(name: String): Expression = UnresolvedAttribute.quoted(name)

@@ -30,6 +30,9 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   private var chosenCovers: Option[CoverSelector] = None
   private var standsUntil = Deadline.now
 
+  /** The number for which a trimmed layout was last chosen again at once. */
+  private var executorsTried = 0
+
   /** While more joins are to come, those that have been expected since that was said. */
   private var heldBack = Option.empty[Vector[ScanGraph]]
 
@@ -84,7 +87,9 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   def layout(choose: Seq[ScanGraph] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
     val (more, epochThen) = synchronized((unplanned, epoch))
     def isSettled = chosen.exists(own => own.isWorthAwaiting && !own.couldGrow)
-    if (more.nonEmpty || chosen.exists(_.lacksRoom) || standsUntil.isOverdue() && !isSettled) {
+    val regrownTo = chosen.toOption.filter(_.couldGrow).map(_.soundExecutors).filter(_ != executorsTried)
+    if (more.nonEmpty || chosen.exists(_.lacksRoom) || regrownTo.nonEmpty || standsUntil.isOverdue() && !isSettled) {
+      regrownTo.foreach(executorsTried = _)
       val joins = if (more.nonEmpty) more else planned
       chosen = layoutWait.during(choose(joins))
       chosenCovers = None
