@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are the [known issues](../../docs/known-issues.md).
+Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are the [known issues](../../README.md#known-issues).
 
 - [A cancelled task left a spill on the disk for good](abandoned-spills.md)
 - [`accept-loss` gave up the only image of the file tree](accept-loss-gives-up-the-only-image.md)
@@ -61,6 +61,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two changing queries could be taken for equal](changing-queries-taken-for-equal.md)
 - [A night's check ran a job that nothing could stop](check-runs-a-job.md)
 - [The fault checker excused what the promises do not](checker-excused-too-much.md)
+- [The clauses of a grouping were resolved out of order](clauses-of-a-grouping-out-of-order.md)
 - [A query with to_date('yesterday') got a copy of another's result](clock-query-is-copied.md)
 - [A closed peer endpoint still answered](closed-peer-still-answers.md)
 - [`cluster up` hid the loads of the embedded store](cluster-up-hides-embedded-store.md)
@@ -185,6 +186,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query's first estimate covered only some of its joins](first-estimate.md)
 - [A session's first `VALUES` list was rounded](first-values-list-is-rounded.md)
 - [Wrong answers that later releases of Spark have fixed](fixed-in-later-sparks.md)
+- [A floating window rounded exact times](floating-window-rounds-times.md)
 - [93 queries waited for ever for covering queries that nobody ran](followed-cover-never-ends.md)
 - [Filters on a site's own tables lost NaN and -0.0](foreign-filter-skips-nan-and-zero.md)
 - [On another site's HDFS, a deposed NameNode hid loads and input](foreign-hdfs-deposed-namenode.md)
@@ -205,6 +207,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Groups with equal keys shared one result of a subquery](grouped-key-shares-subquery.md)
 - [A grouping key was rounded by another key's cast](grouping-key-takes-anothers-cast.md)
 - [A night computed a column for groups that an outer join drops](groups-of-survivors-computed-early.md)
+- [A guarded division was computed ahead of its guard](guarded-value-computed-ahead.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](half-a-character-stops-a-gateway.md)
 - [Half a line of the audit log spoilt the next](half-an-audit-line.md)
 - [With three storage machines, a half-written copy was never replaced](half-written-copy-never-replaced.md)
@@ -228,6 +231,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A night did not pin an incremental read of Iceberg](incremental-read-not-pinned.md)
 - [One flipped bit in an input's footer loaded the wrong number of rows](input-footer-miscounts-rows.md)
 - [A secure cluster's own traffic was not encrypted](internal-traffic-in-the-clear.md)
+- [An interrupted write was saved, and reported as cancelled](interrupted-write-is-saved.md)
 - [Known issues that were weighed again, and left open](issues-left-open.md)
 - [JDBC's `executeUpdate` threw after its change was saved](jdbc-update-throws-after-saving.md)
 - [A join listed no input files](join-lists-no-input-files.md)
@@ -237,9 +241,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A worker that lost a kept cell's file failed the query](kept-cell-unreadable.md)
 - [A kept DataFrame used a replaced function's old value](kept-plan-has-old-function.md)
 - [A table that a layout kept was merged a second time](kept-table-is-merged-again.md)
+- [The driver accepted a key for statements that it did not protect](key-does-not-protect-every-repeat.md)
 - [A join whose key read two earlier tables became a Cartesian product](key-from-two-tables.md)
 - [A killed night went on saying that it ran](killed-night-says-running.md)
 - [With Kryo, every query failed](kryo-fails-every-query.md)
+- [A lambda read the NULL of a ROLLUP's total as 0](lambda-reads-null-of-a-total.md)
+- [A large DOUBLE became Infinity in a FLOAT column](large-double-stored-as-infinity.md)
 - [One large partition filled a gateway's heap before it was counted](large-partition-fills-gateway.md)
 - [Iceberg's readers misread old rows after a decimal's scale had grown](larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](late-disconnection-kills-successor.md)
@@ -287,11 +294,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A MERGE without WHEN MATCHED saved a row once for each of its partners](merge-by-source-multiplies-rows.md)
 - [A MERGE could not read a stored view](merge-cannot-read-a-view.md)
 - [A MERGE dropped the column that it was told to add](merge-evolution-ignored.md)
+- [A MERGE failed if its source selected `_version`](merge-source-cannot-select-version.md)
 - [The migration recorded a damaged copy's checksum for good](migration-trusts-one-copy.md)
 - [A division by zero was reported as `SLACK_EXHAUSTED`](mistake-reported-as-slack.md)
 - [No NameNode led again after their port was changed](moved-namenode-never-leads.md)
 - [A table's name could not have the time in it](name-with-the-time-in-it.md)
 - [A new table opened a dropped namesake's versions](namesake-reopens-versions.md)
+- [The inner of two case conversions was dropped](nested-case-conversion-dropped.md)
 - [A correlated LIMIT counted the rows of several outer rows together](nested-correlated-limits.md)
 - [An outer join on a range lost and doubled rows, without a fault](nested-loop-chooses-twice.md)
 - [A nested loop's second reading was in neither the estimate nor the report](nested-loop-outside-estimate.md)
@@ -336,6 +345,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A test's oracle failed if one stage ended before another](oracle-depends-on-stage-order.md)
 - [An ordered `listagg` failed beside two DISTINCT counts, and in a PIVOT](ordered-listagg-fails.md)
 - [A night that ran out of memory said that it was interrupted](out-of-memory-says-interrupted.md)
+- [A join that lost all its workers was called cancelled](outage-is-called-a-cancellation.md)
 - [An UPDATE that an append overtook mixed two runs](overtaken-update-mixes-two-runs.md)
 - [An overwrite deleted part of a confirmed append, and two overwrites could leave nothing](overwrite-deletes-later-write.md)
 - [A site's own Spark lacked the fixes of parameters and variables](own-spark-lacks-parser-fixes.md)
@@ -447,11 +457,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A repeat of saved work was reported as failed](saved-repeat-is-refused.md)
 - [Saved shards could name a key of an analyst's table, and wait for a disk for ever](saved-shards-name-private-key.md)
 - [A secure node's scratch folder was open to the machine's other users](scratch-open-to-other-users.md)
+- [A search took the first of two columns with one name](search-takes-first-of-two-columns.md)
 - [The second copy of a shuffle's stored input was in no estimate](second-copy-outside-estimate.md)
 - [A distinct count of sessions depended on the aggregate before it](session-counts-depend-on-order.md)
 - [Sessions were not merged when grouped by their fields](session-fields-not-merged.md)
 - [A session's Parquet settings changed stored values](session-settings-change-stored-values.md)
 - [A session window was taken for an ordinary key](session-window-taken-for-a-key.md)
+- [EXCEPT ALL failed if a side had one column twice](set-operation-with-a-repeated-column.md)
 - [Two dashes cut a setting's value, or hid the next statement](set-value-cut-at-dashes.md)
 - [A job over a query's RDD ran the join without the session's settings](settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](shared-choices-break-good-queries.md)
@@ -467,6 +479,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A shell stopped at a failover for something that it no longer had](shell-stopped-by-its-past.md)
 - [A shell stopped at a failover because of another client's global view](shell-stops-for-anothers-view.md)
 - [The shell did not take `SINCE VERSION` for a query](shell-takes-since-for-a-change.md)
+- [The average of a short decimal was computed in doubles](short-decimals-averaged-in-doubles.md)
 - [A query's shuffle files stayed on an executor that had been suspected](shuffle-files-outlive-their-query.md)
 - [While two racks were silent, all three copies went to the third](silent-racks-leave-copies-in-one.md)
 - [`--since` allowed a threshold in a divisor](since-allows-threshold-in-divisor.md)
@@ -513,6 +526,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A change to a table took one subquery's rows for another's](stored-subqueries-confused.md)
 - [DELETE and UPDATE compared a stored subquery inexactly](stored-subquery-is-rounded.md)
 - [A correlated subquery beside a union failed with "key not found"](subquery-and-union.md)
+- [A subquery over the key of a ROLLUP failed in its tasks](subquery-misses-key-of-rollup.md)
 - [A join in a single cell's subquery passed the first estimate](subquery-of-a-cell-outgrows-estimate.md)
 - [A sweep gave a reader the rows of all parameters](sweep-mixes-rows-of-a-chain.md)
 - [`cluster up` left the embedded store's pins and results behind](takeover-drops-pins-and-results.md)
@@ -530,6 +544,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A null-safe comparison with a subquery failed in a join](total-taken-for-a-join-key.md)
 - [`network_bytes` left out copies, filters and repeated fetches](traffic-not-counted.md)
 - [A transposed view mixed two versions](transposed-view-mixes-versions.md)
+- [After a loss, a night kept its smaller layout although the executor was replaced](trimmed-layout-outlasts-the-loss.md)
 - [A copy with a truncated `.meta` file counted as good until it was read](truncated-checksums-count.md)
 - [A truncated block file was never replaced, and the cluster was called whole](truncated-copy-counts.md)
 - [With three storage machines, a block with two damaged copies is never mended](two-damaged-copies-stay.md)

@@ -1,6 +1,6 @@
 # Independent checks of the fixes for lost data and wrong answers
 
-Each tester read some of the fixes, and tried to break them on the real programs. Each find has an entry of its own, or is a [known issue](../../docs/known-issues.md).
+Each tester read some of the fixes, and tried to break them on the real programs. Each find has an entry of its own, or is a [known issue](../../README.md#known-issues).
 
 | Part | Commit | Finds | What held |
 |---|---|---|---|

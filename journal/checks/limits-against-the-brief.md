@@ -1,7 +1,7 @@
 # Where the documents promised less than the brief
 
 A review of `0206446c` found 26 limits in the documents that weaken a promise. We judged each again at `174657d2`, by reading the documents, the journal, the tests and the code. No fault was run for this.
-*Gone* means that the system was mended. *Open* names [known issues](../../docs/known-issues.md). *No bug* gives the reason.
+*Gone* means that the system was mended. *Open* names [known issues](../../README.md#known-issues). *No bug* gives the reason.
 
 | | The limit at `0206446c` | Verdict |
 |--:|---|---|

@@ -7,7 +7,7 @@ import unittest
 def known_issue(name, fails_with):
     """Marks a test that asserts the right behaviour, and is expected to fail because of a bug that is still open.
 
-    `name` is the bug's entry in docs/known-issues.md. The test runs, and is reported as skipped if it fails
+    `name` is the bug's entry in the README's known issues. The test runs, and is reported as skipped if it fails
     on an assertion whose message contains `fails_with`. It fails if it passes, or if it ends in any other way.
     """
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssueExtension.class)
 public @interface KnownIssue {
-    /** The name of the bug's entry in docs/known-issues.md. */
+    /** The name of the bug's entry in the README's known issues. */
     String name();
 
     /** A part of the failed assertion's message, which tells it from the assertions that set the test up. */

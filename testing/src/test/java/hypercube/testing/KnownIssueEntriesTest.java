@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Every mark names an entry in docs/known-issues.md, and every entry names the files that have its marks. */
+/** Every mark names an entry in the README's known issues, and every entry names the files that have its marks. */
 class KnownIssueEntriesTest {
     private static final Path ROOT = Path.of("..");
     private static final String WITHOUT_A_TEST = "cannot be forced on one machine";
@@ -31,7 +31,7 @@ class KnownIssueEntriesTest {
     @Test
     void marksAndEntriesMatch() throws IOException {
         Set<String> entries = new TreeSet<>();
-        testsByEntry(Files.readString(ROOT.resolve("docs/known-issues.md")))
+        testsByEntry(Files.readString(ROOT.resolve("README.md")).split("\n## Known issues\n")[1])
                 .forEach((name, tests) -> tests.forEach(test -> entries.add(name + " in " + test)));
         Set<String> marks = new TreeSet<>();
         for (Path source : testSources()) {
