@@ -24,3 +24,10 @@ Every group of fixes had gaps or regressions, which a new tester found within ha
 | Writes in doubt | 81 changes saved once through 24 doubts; the fence after a restore, a restart and an upgrade | Keys that protected nothing, and a commit on another thread |
 | Backups and records | A store, nights and a backup of `5fadf869` opened whole, and the backup restored on a secure cluster | Damaged nights that were passed over, and a `DROP VIEW` that removed a damaged table |
 | Subqueries, functions, MERGE | 321 random correlated queries; about 35 MERGEs | Three regressions, and three gaps |
+| Results, `--since` and sweeps | About 55 forms of chain; about 40 reads of others' results | Five, of which the worst let a threshold in a chain's second query miss its alerts |
+| A layout that is short of room | 226 answers from trimmed or cramped layouts | Queries that failed with `DISK_FULL` after a loss |
+| Groupings and averages | About 150 queries | Two wrong answers, and four regressions |
+
+No tester has tried the fixes of these finds. Those that stay open are among the [known issues](../../README.md#known-issues).
+Most new tests were not run against the code without their fixes, and few were repeated.
+The testers also read the existing tests that the first fixes had replaced. Two are a little weaker: that of a damage report allows the report a moment to arrive, and `ResultsTest` has no first scan of deleted files.

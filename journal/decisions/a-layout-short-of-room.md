@@ -54,3 +54,17 @@ and spent 35 s on building the main table again. Now a night keeps the room that
 - `night --explain` took 247 s in the third run. It plans the queries, and surveys those that would not be reduced, one after another.
 - One to three queries were held as runaways in each run. The one that we read is a plain join of three tables. The six of the full-size night were not examined.
 - Parts of a layout that are built while the one before still holds the heaps stay in files.
+
+## At full size
+
+The standard unseen night has 1,000 queries over 96 million rows. Four local machines of 8 cores and 16 GB of heap ran it on a quiet computer of 32 cores and 128 GiB.
+Their scratch space was one tmpfs. Each run was cold, on a new cluster over a copy of a store that `5fadf869` had loaded, and the clock covers `hypercube night`. The two builds took turns.
+
+| Build | Scratch space | Each run, s | Executors' CPU, s | Most scratch used, MiB |
+|---|--:|---|---|---|
+| `5fadf869` | 400 GiB | 344.2, 324.9, 325.6 | 8,870; 8,361; 8,268 | 29,967; 33,185; 27,539 |
+| `d76636a4` | 40 GiB | 324.7, 316.9, 312.2 | 8,259; 8,028; 7,860 | 18,515; 18,211; 15,435 |
+
+The ratio of the medians is 0.97, a difference that is smaller than the first build's range and so shows no gain. Every run completed all its queries, and 100 sampled answers matched DuckDB's.
+The layout had all its 394 million rows each time, so trimming was not measured at this size. The old build was not run with 40 GiB. Seven or eight queries of each run were held as runaways, and were not examined.
+Both builds were slower than an earlier single run of 257 s, for no known reason.
