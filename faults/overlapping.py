@@ -1,5 +1,6 @@
 """Layered nights beside statements, under two faults at a time. Importing this adds its faults to the catalogue."""
 
+import contextlib
 import dataclasses
 import itertools
 import random
@@ -28,6 +29,8 @@ KINDS = (
     "kill_while_mending",
     "kill_while_moving",
     "leave_and_join",
+    "run_outside_the_file",
+    "leave_storage_and_crash",
 )
 COMPANIONS = ("kill_executor", "kill_executor", "freeze_executor", "corrupt_shuffle")
 # The other half are left alone, since the promises for one lost worker are the strictest.
@@ -73,22 +76,62 @@ def kill_while_moving(scene: Scene) -> Iterator[Fault]:
             yield dataclasses.replace(first, victim=victims, costs="more", evidence=evidence)
 
 
-@fault(weight=0, lingers=False)
-def leave_and_join(scene: Scene) -> Iterator[Fault]:
-    """The last worker is removed as docs/operating/cluster.md says, and a machine with an empty disk replaces it."""
+@contextlib.contextmanager
+def _last_worker(scene: Scene) -> Iterator[Scene]:
+    """Aims at the last machine, which in the end is in the cluster's file again and starts with an empty disk."""
     cluster = scene.cluster
     scene = aimed.at(scene, list(cluster.machines)[-1])
     if not cluster.wait_until_whole() or not cluster.only_works(scene.machine.name):
         raise Missed("the last machine is no plain worker of a whole cluster")
     with_it = cluster.config.read_text()
     try:
-        scene.machine.shut_down()
-        observe(lambda: not re.search("in doubt|lack a copy", str(cluster.status())), "copies lack", HANG_SECONDS)
-        cluster.config.write_text(re.sub(r"(?m)^((?:machines|addresses) = .*) \S+$", r"\1", with_it))
-        observe(lambda: cluster.status().get("whole"), "the smaller cluster is not whole", HANG_SECONDS)
-        scene.machine.save_logs()
-        scene.machine.disk.wipe()
-        yield scene.blow("the cluster was whole without it", "worker")
+        yield scene
     finally:
         cluster.config.write_text(with_it)
-        scene.machine.start()
+        if not scene.machine.running():
+            scene.machine.start()
+
+
+def _take_out_of_the_file(scene: Scene) -> None:
+    config = scene.cluster.config
+    config.write_text(re.sub(r"(?m)^((?:machines|addresses) = .*) \S+$", r"\1", config.read_text()))
+
+
+def _wipe_once_whole(scene: Scene) -> Fault:
+    observe(lambda: scene.cluster.status().get("whole"), "the smaller cluster is not whole", HANG_SECONDS)
+    scene.machine.kill()
+    scene.machine.save_logs()
+    scene.machine.disk.wipe()
+    return scene.blow("the cluster was whole without it", "worker")
+
+
+@fault(weight=0, lingers=False)
+def leave_and_join(scene: Scene) -> Iterator[Fault]:
+    """The last worker is removed as docs/operating/cluster.md says, and a machine with an empty disk replaces it."""
+    with _last_worker(scene) as last:
+        last.machine.shut_down()
+        observe(lambda: not re.search("in doubt|lack a copy", str(last.cluster.status())), "copies lack", HANG_SECONDS)
+        _take_out_of_the_file(last)
+        yield _wipe_once_whole(last)
+
+
+@fault(weight=0, lingers=False)
+def run_outside_the_file(scene: Scene) -> Iterator[Fault]:
+    """The last worker runs on after it has left the file, until the status says to stop it."""
+    with _last_worker(scene) as last:
+        _take_out_of_the_file(last)
+        observe(lambda: "stop its node" in str(last.cluster.status()), "nothing says to stop it", HANG_SECONDS)
+        last.machine.shut_down()
+        yield _wipe_once_whole(last)
+
+
+@fault(weight=0, lingers=False)
+def leave_storage_and_crash(scene: Scene) -> Iterator[Fault]:
+    """The last worker leaves `storage`, and crashes and starts again before it has been drained."""
+    with _last_worker(scene) as last:
+        storage = [process["machine"] for process in last.cluster.processes(role="datanode")]
+        staying = " ".join(name for name in storage if name != last.machine.name)
+        last.machine.kill()
+        last.cluster.config.write_text(f"{last.cluster.config.read_text()}storage = {staying}\n")
+        last.machine.start()
+        yield _wipe_once_whole(last)
