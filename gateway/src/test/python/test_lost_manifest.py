@@ -3,6 +3,7 @@
 import urllib.error
 
 import pytest
+
 from known_issue import known_issue
 
 pytestmark = pytest.mark.timeout(600)
