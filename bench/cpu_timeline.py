@@ -19,7 +19,8 @@ from typing import NamedTuple
 import engine
 
 READING_SECONDS = 0.02
-JVM_THREADS = {"JIT compiler": ("C1 Compiler", "C2 Compiler"), "collector": ("GC Thread", "G1 ")}
+COMPILER = "JIT compiler"
+JVM_THREADS = {COMPILER: ("C1 Compiler", "C2 Compiler"), "collector": ("GC Thread", "G1 ")}
 OTHER_THREADS = "other threads"
 
 

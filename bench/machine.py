@@ -6,6 +6,8 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
@@ -55,7 +57,7 @@ class LocalMachine:
         self.name = chosen["machine"]
         supervisor = next(p for p in self.processes if p["machine"] == self.name and p["role"] == "node")
         if fault == "crawl":
-            self.crawl = Crawl(next(p for p in self.processes if p["machine"] == self.name and p["role"] == "worker"))
+            self.crawl = crawl(next(p for p in self.processes if p["machine"] == self.name and p["role"] == "worker"))
         else:
             os.killpg(supervisor["pid"], SIGNALS[fault])
 
@@ -67,11 +69,12 @@ class LocalMachine:
             self.system.run("cluster", "up")
 
 
-class Crawl:
-    """Pauses a worker's executor for 0.9 s of every second, and likewise each of its successors."""
+class Throttle:
+    """Holds processes to a fraction of their speed, by pausing them once in every period. Both may change meanwhile."""
 
-    def __init__(self, worker: dict) -> None:
-        self._worker = worker["pid"]
+    def __init__(self, pids: Callable[[], list[int]], speed: Callable[[], float], period_seconds: float) -> None:
+        self._pids, self._speed, self._period = pids, speed, period_seconds
+        self._seconds = self._paused_seconds = 0.0
         self._ended = threading.Event()
         self._thread = threading.Thread(target=self._run)
         self._thread.start()
@@ -80,19 +83,44 @@ class Crawl:
         self._ended.set()
         self._thread.join()
 
-    def _run(self) -> None:
-        while not self._ended.is_set() and threading.main_thread().is_alive():
-            children = self._children()
-            for number, seconds in ((signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)):
-                for pid in children:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, number)
-                self._ended.wait(seconds)
+    def speed_so_far(self) -> float:
+        """The measured part of the time in which the processes could run."""
+        return 1 - self._paused_seconds / self._seconds if self._seconds else 1.0
 
-    def _children(self) -> list[int]:
-        children = []
-        for stat in Path("/proc").glob("[0-9]*/stat"):
-            with contextlib.suppress(OSError):
-                if int(stat.read_text().rpartition(")")[2].split()[1]) == self._worker:
-                    children.append(int(stat.parent.name))
-        return children
+    def _run(self) -> None:
+        owed = 0.0  # A busy computer wakes this thread late, and the next pause makes up for that.
+        while not self._ended.is_set() and threading.main_thread().is_alive():
+            start, speed = time.monotonic(), self._speed()
+            paused = self._pause((1 - speed) * self._period + owed) if speed < 1 else 0.0
+            self._ended.wait(speed * self._period)
+            seconds = time.monotonic() - start
+            owed += (1 - speed) * seconds - paused
+            self._seconds, self._paused_seconds = self._seconds + seconds, self._paused_seconds + paused
+
+    def _pause(self, seconds: float) -> float:
+        pids = self._pids()
+        signal_all(pids, signal.SIGSTOP)
+        start = time.monotonic()
+        self._ended.wait(seconds)
+        signal_all(pids, signal.SIGCONT)
+        return time.monotonic() - start
+
+
+def signal_all(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def crawl(worker: dict) -> Throttle:
+    """Pauses a worker's executor for 0.9 s of every second, and likewise each of its successors."""
+    return Throttle(lambda: children_of(worker["pid"]), lambda: 0.1, period_seconds=1)
+
+
+def children_of(parent: int) -> list[int]:
+    children = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            if int(stat.read_text().rpartition(")")[2].split()[1]) == parent:
+                children.append(int(stat.parent.name))
+    return children

@@ -49,6 +49,11 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--profile", type=int, default=0, metavar="N", help="show the CPU time of N queries, on the embedded store")
     add("--only", default="", metavar="TEXT", help="profile only queries that have this in their names")
     add("--limit", type=float, metavar="SECONDS", help="give up on a night of ours that takes longer")
+    add_checkouts_option(parser)
+
+
+def add_checkouts_option(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
     add("--checkouts", nargs="+", type=Path, default=[engine.ROOT], metavar="DIR", help="time their builds, in turn")
 
 
@@ -107,14 +112,26 @@ def settle(options: argparse.Namespace) -> None:
     for name, usual in (SMALL if options.small else STANDARD).items():
         if getattr(options, name) is None:
             setattr(options, name, usual)
-    options.checkouts = [checkout.resolve() for checkout in options.checkouts]
-    for checkout in options.checkouts:
-        if not (checkout / "hypercube").is_file():
-            sys.exit(f"{checkout} is not a checkout: it has no ./hypercube.")
+    settle_checkouts(options)
     if min(options.scale, options.queries, options.sample) < 1 or min(options.runs, options.profile, *options.idle) < 0:
         sys.exit("--scale, --queries and --sample must be at least 1, and --runs, --profile and --idle at least 0.")
     if any(machines != 0 and machines < 3 for machines in options.machines):
         sys.exit("--machines must be at least 3, or 0 for the embedded store.")
+
+
+def settle_checkouts(options: argparse.Namespace) -> None:
+    options.checkouts = [checkout.resolve() for checkout in options.checkouts]
+    for checkout in options.checkouts:
+        if not (checkout / "hypercube").is_file():
+            sys.exit(f"{checkout} is not a checkout: it has no ./hypercube.")
+
+
+def systems_of(options: argparse.Namespace, homes: Path, settings: list[str]) -> dict[str, engine.Engine]:
+    """Each checkout's engine by its label, with a home of its own below `homes`."""
+    return {
+        f"{number}-{checkout.name}": engine.Engine(["--home", homes / str(number)], options.work, settings, checkout)
+        for number, checkout in enumerate(options.checkouts, 1)
+    }
 
 
 def for_night(name: str, benchmark: str, shared: argparse.Namespace) -> argparse.Namespace:
@@ -138,12 +155,7 @@ class Race:
             for machines in dict.fromkeys(options.machines)
             for idle in (dict.fromkeys(options.idle) if machines else [0])
         ]
-        self.systems = {
-            f"{number}-{checkout.name}": engine.Engine(
-                ["--home", self.homes / str(number)], options.work, options.set, root=checkout
-            )
-            for number, checkout in enumerate(options.checkouts, 1)
-        }
+        self.systems = systems_of(options, self.homes, options.set)
         self.ours: dict[str, Timings] = collections.defaultdict(Timings)
 
     def run(self) -> list[str]:
