@@ -8,6 +8,7 @@ WORK/NAME is saved as it grows. `await` waits for the night's halfway point, and
 """
 
 import argparse
+import contextlib
 import re
 import shutil
 import signal
@@ -57,7 +58,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     limits = ", ".join(f"{step}={seconds}" for step, seconds in LIMIT_SECONDS.items())
     add("name", help="of the run, its folder and its record")
     add("--config", type=Path, required=True, metavar="FILE", help="the cluster's file")
-    add("--least-workers", type=int, metavar="N", help="begin once so many have an executor, not all")
+    add("--least-workers", type=int, metavar="N", help="do without the others if they are late")
+    add("--cold", action="store_true", help="first wait until every node has been restarted since the load")
     add("--steps", nargs="+", choices=STEPS, help="(default: all that this run has not done)")
     add("--load-only", dest="steps", action="store_const", const=LOADING_STEPS, help="stop before the night")
     add("--workload", choices=LARGE_WORKLOADS, help="(default: varied)")
@@ -148,7 +150,8 @@ class LargeRun:
         return succeeded
 
     def await_cluster(self) -> None:
-        self.cluster.await_workers(self.options.least_workers)
+        loaders = self.record.recall("loading-nodes") if self.options.cold else None
+        self.cluster.await_workers(self.options.least_workers, set(loaders or ()))
         if "out" not in self.facts:
             self.record.add(machines=self.cluster.machines, cores=self.cluster.cores, secure=bool(self.cluster.trust))
 
@@ -226,6 +229,8 @@ class LargeRun:
         self.record.add(machines_killed=len(set(before) - self.cluster.nodes_now()))
 
     def draw_sample(self) -> None:
+        if "night" in self.facts["failures"] and "out" in self.facts:
+            self.cancel_night()
         queries = (self.record.recall("night") or {}).get("queries", [])
         rows = {query["name"]: query["result_rows"] for query in queries if query["status"] == "complete"}
         if not rows:
@@ -239,6 +244,11 @@ class LargeRun:
             folder, files = self.record.folder / "sample", self.cluster.files
             digest = sample.draw(self.system, out, rows, folder, fetch=lambda url, to: files.fetch([f"{url}/*"], to))
             self.record.add(results_digest=digest)
+
+    def cancel_night(self) -> None:
+        """A night outlives the command that was stopped at its limit, and would take the cores from the sample."""
+        with contextlib.suppress(SystemExit):  # It may have ended by itself.
+            self.system.run("night", "--out", self.facts["out"], "--cancel")
 
     def recheck(self, limit_seconds: float) -> None:
         """Runs the queries of the copied results with the extension off, and keeps the answers that end in time."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import phases
+import series
 import usage
 import whole_answers
 
@@ -120,20 +121,21 @@ class LargeRecord:
 
     def conclude(self, options: argparse.Namespace) -> None:
         """Does all that needs no cluster, and publishes the record. Exits with 1 if any step has failed."""
+        options.results.mkdir(parents=True, exist_ok=True)
         if options.usage and self.facts["seconds"]:
-            self.step("usage", lambda: self._add_usage(options.usage))
+            self.step("usage", lambda: self._add_usage(options.usage, options.results))
         if not options.no_check and (self.folder / "sample" / "results.json").exists():
             self.step("check", lambda: self._check(options))
         if not options.no_check and (self.folder / "whole" / "night").exists():
             self.step("check whole", lambda: self._check_whole(options))
-        options.results.mkdir(parents=True, exist_ok=True)
         self._save(options.results / f"{self.facts['name']}.json")
         print(json.dumps(self.facts, indent=2))
         if self.facts["failures"]:
             sys.exit(f"These steps failed: {', '.join(self.facts['failures'])}. See {self.folder}.")
 
-    def _add_usage(self, folder: Path) -> None:
+    def _add_usage(self, folder: Path, results: Path) -> None:
         start = self.facts["started_epoch_seconds"]
+        series.write(results / f"{self.facts['name']}{series.SUFFIX}", folder, start, self.facts["seconds"])
         self.add(usage=usage.summarise(folder, start, start + self.facts["seconds"], self.facts["complete"]))
         if night := self.recall("night"):
             self.add(phases=phases.of_night(folder, self.facts, night))

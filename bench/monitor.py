@@ -2,7 +2,7 @@
 
 OUT/usage.csv gets a line for each interval. Seconds and kilobytes are those of that interval, and megabytes are levels
 at its end. A monitor that is started again goes on with the same file. `collector_s` and `compiler_s` are parts of
-`executor_s` and `gateway_s`.
+`executor_s` and `gateway_s`. `runnable` is the run queue's mean length: the threads that had a core or waited for one.
 """
 
 import argparse
@@ -37,7 +37,8 @@ COUNTERS = (
     *JVM_THREADS,
     *("sent_kb", "received_kb", "read_kb", "written_kb"),
 )
-LEVELS = ("executors", "memory_available_mb", "data_free_mb", "scratch_free_mb")
+LEVELS = ("executors", "runnable", "memory_available_mb", "data_free_mb", "scratch_free_mb")
+LOOKS_AT_RUN_QUEUE = 10
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -66,16 +67,26 @@ def run(options: argparse.Namespace) -> None:
         for (start, before), (end, after) in itertools.pairwise(readings(processes, options)):
             figures = (end - start, engine.cores(), *(after[name] - before[name] for name in COUNTERS))
             free_mb = (shutil.disk_usage(folder).free >> 20 for folder in (data, scratch))
-            levels = (processes.count("executor"), available_memory_mb(), *free_mb)
+            levels = (processes.count("executor"), after["runnable"], available_memory_mb(), *free_mb)
             print(f"{end:.1f}", *(f"{round(figure, 2):.10g}" for figure in figures), *levels, sep=",", file=out)
             logs.copy()
 
 
 def readings(processes: "Processes", options: argparse.Namespace) -> Iterator[tuple[float, dict[str, float]]]:
     interface = interface_of(socket.gethostbyname(options.address or options.name))
+    runnable = 0.0
     while True:
-        yield time.time(), machine_cpu() | processes.cpu() | network(interface) | disks()
-        time.sleep(options.interval)
+        yield time.time(), machine_cpu() | processes.cpu() | network(interface) | disks() | {"runnable": runnable}
+        runnable = watch_run_queue(options.interval)
+
+
+def watch_run_queue(seconds: float) -> float:
+    """Gives its mean length over that time, without the thread that looks."""
+    threads = 0
+    for _ in range(LOOKS_AT_RUN_QUEUE):
+        time.sleep(seconds / LOOKS_AT_RUN_QUEUE)
+        threads += max(0, int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0]) - 1)
+    return threads / LOOKS_AT_RUN_QUEUE
 
 
 def keep_saving_stacks(processes: "Processes", options: argparse.Namespace) -> None:

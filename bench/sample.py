@@ -10,6 +10,7 @@ import math
 import shutil
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import url2pathname
@@ -61,26 +62,24 @@ def draw(
     for name, count in result_rows.items():
         names_by_bound.setdefault(bound(count, rows_each), []).append(f"'{name}'")
     bounds = " ".join(f"WHEN name IN ({', '.join(names)}) THEN {limit}" for limit, names in names_by_bound.items())
-    rows = f"SELECT /*+ REPARTITION(1) */ * FROM results WHERE coalesce(src, 0) < CASE {bounds} END"
-    rows = rows.replace("'", "\\'")
     # A secure gateway has no input_file_name(), and a view with a schema of its own would hide _metadata.
+    # Each statement that names the files lists them and reads all their footers, so there is no view at all.
     files = f"parquet.`{out}/analyst-*/[0-9]-*` WITH (mergeSchema = true)"
     present = {column.get("col_name") for column in system.shell([READ_FILES, f"DESCRIBE QUERY SELECT * FROM {files}"])}
     columns = ", ".join(f"CAST({name if name in present else 'NULL'} AS {COLUMNS[name]}) AS {name}" for name in COLUMNS)
-    answers = system.shell(
-        [
-            READ_FILES,
-            f"""CREATE TEMPORARY VIEW results AS
-            SELECT substring_index(substring_index(_metadata.file_path, '/', -3), '/', 2) AS name, {columns}
-            FROM {files}""",
-            f"""SELECT name, count(*) AS rows, count_if({ALL_PLANTED}) AS planted_rows,
-            sum(if({ALL_PLANTED}, CAST(conv({ROW_HASH}, 16, 10) AS DECIMAL(20)), 0)) AS planted_digest,
-            sum(CAST(xxhash64(*) AS DECIMAL(20))) AS digest
-            FROM results GROUP BY name""",
-            f"CALL run('{rows}', out => '{drawn}')",
-        ]
-    )
-    fetch(drawn, folder / "rows")
+    name = "substring_index(substring_index(_metadata.file_path, '/', -3), '/', 2)"
+    all_rows = f"(SELECT {name} AS name, {columns} FROM {files})"
+    digests = f"""SELECT name, count(*) AS rows, count_if({ALL_PLANTED}) AS planted_rows,
+        sum(if({ALL_PLANTED}, CAST(conv({ROW_HASH}, 16, 10) AS DECIMAL(20)), 0)) AS planted_digest,
+        sum(CAST(xxhash64(*) AS DECIMAL(20))) AS digest
+        FROM {all_rows} GROUP BY name"""
+    rows = f"SELECT /*+ REPARTITION(1) */ * FROM {all_rows} WHERE coalesce(src, 0) < CASE {bounds} END"
+    rows = rows.replace("'", "\\'")
+    with ThreadPoolExecutor() as beside:
+        digesting = beside.submit(system.shell, [READ_FILES, digests])
+        system.shell([READ_FILES, f"CALL run('{rows}', out => '{drawn}')"])
+        fetch(drawn, folder / "rows")
+        answers = digesting.result()
     found = {answer.pop("name"): answer for answer in answers if "planted_digest" in answer}
     nothing = {"rows": 0, "planted_rows": 0, "planted_digest": 0, "digest": 0}
     results = {

@@ -283,6 +283,12 @@ Neither had shown locally, where executors share a large machine. Turning the ga
 **The relays hold and the merge works.** A worker lost power at 80 s of the first night, and no query failed or ran twice. The next day moved 2.8% of a whole layout's rows. The tables are too small to say what a query costs the gateway at full size, since few joins were wide.
 In this build a bug kept a night from looking ahead while its layout was built, which may be part of the 20 s between that and the first result.
 
+## 5 machines, before the second full night
+
+**Questions.** Membership, fencing, checksums and the layout's room have all changed since real machines last ran a night. Does a secure cluster still format, load, restart and get through a night with a power cut, with right answers?
+And how long does each step of the procedure take, above all the sample, which has never ended at full size? One computer has no power to cut, no copying of the build, and no machine with a worker's real share of memory and disk.
+Five workers are the fewest that still have a machine to spare for each block's three copies after the loss.
+
 ## What was not run
 
 The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
