@@ -12,7 +12,7 @@ import java.util.OptionalDouble;
  *
  * <p>Most places go to the longest query first, so that the batch does not end waiting for one. A third are an express
  * line for quick queries, which would otherwise all wait until the end. In both lines the analysts take turns. Until
- * a shape has run, its weight stands in for its length. A batch
+ * a shape has run, its weight stands in for its length, and an <i>outsized</i> query goes before all others. A batch
  * that is going to miss its deadline uses only the express line, since the shortest first gives the most answers in time.
  */
 final class BatchQueue {
@@ -21,6 +21,9 @@ final class BatchQueue {
 
     /** The first queries wait for the layout and the compiler, so a forecast from only those would be far too late. */
     private static final double FRACTION_FOR_A_FORECAST = 0.1;
+
+    /** A query is outsized if it weighs more than so many average ones, and more than one place's part of the batch. */
+    private static final int MEANS_OF_AN_OUTSIZED_QUERY = 16;
 
     private final BatchTerms terms;
     private final long beganMillis;
@@ -69,6 +72,18 @@ final class BatchQueue {
         return (int) running.keySet().stream().filter(query -> !query.isHeld()).count();
     }
 
+    /** Those of the {@link #placesTaken} whose queries are past their reductions. */
+    int placesOfReduced() {
+        return (int) running.keySet().stream()
+                .filter(query -> !query.isHeld() && query.isReduced)
+                .count();
+    }
+
+    /** Whether {@link #startNext} would start an outsized query. */
+    boolean hasOutsized(int places, long nowMillis) {
+        return outsized(places, nowMillis) != null;
+    }
+
     boolean isEmpty() {
         return waiting.isEmpty() && running.isEmpty();
     }
@@ -102,8 +117,9 @@ final class BatchQueue {
     ScheduledQuery startNext(int places, long nowMillis) {
         long express =
                 running.values().stream().filter(entry -> entry.line == EXPRESS).count();
-        Entry quick = express < places / 3 || isLate(nowMillis) ? quickest() : null;
-        Entry next = quick != null ? quick : longest(places);
+        Entry outsized = outsized(places, nowMillis);
+        Entry quick = outsized == null && (express < places / 3 || isLate(nowMillis)) ? quickest() : null;
+        Entry next = outsized != null ? outsized : quick != null ? quick : longest(places);
         next.line = quick != null ? EXPRESS : LONGEST_FIRST;
         next.turns[next.line]++;
         next.shape.started(next.query);
@@ -138,6 +154,16 @@ final class BatchQueue {
         return terms.deadline()
                 .filter(deadline -> beganMillis + forecastMillis(nowMillis) > deadline.toEpochMilli())
                 .isPresent();
+    }
+
+    /** Null if none waits. Once a query of its shape has ended, that one's time tells more than a weight. */
+    private Entry outsized(int places, long nowMillis) {
+        double least = weights * Math.max(1.0 / places, (double) MEANS_OF_AN_OUTSIZED_QUERY / added);
+        return waiting.values().stream()
+                .filter(entry -> entry.weight() > least && !entry.shape.isKnown())
+                .max(Comparator.comparingDouble(Entry::weight))
+                .filter(entry -> !isLate(nowMillis))
+                .orElse(null);
     }
 
     /** Null if no query is known, or else guessed, to be quicker than most. */

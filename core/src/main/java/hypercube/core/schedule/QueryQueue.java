@@ -19,8 +19,13 @@ import java.util.function.Consumer;
  *
  * <p>Among interactive queries, the next is the oldest of an analyst who runs fewest. Batches share the {@link
  * ConcurrencyWindow} equally, except that one which is going to miss its deadline goes before the others.
+ *
+ * <p>The window is sized for reductions. So a large cluster has some <i>extra places</i> beside it, for queries that are
+ * past their reductions and for those that are so long that they must begin at once.
  */
 final class QueryQueue {
+    private static final int CORES_FOR_AN_EXTRA_PLACE = 10;
+
     private final Map<String, ScheduledQuery> all = new HashMap<>();
     private final List<ScheduledQuery> interactive = new ArrayList<>();
     private final Map<String, BatchQueue> batches = new LinkedHashMap<>();
@@ -106,7 +111,7 @@ final class QueryQueue {
 
     void measured(ClusterReading reading) {
         cores = reading.cores();
-        window.adjust(reading.saturation(), placesTaken(), cores);
+        window.adjust(reading.saturation(), placesInWindow(), cores);
     }
 
     void startWhatFits(long nowMillis, Consumer<SchedulerDecision> decisions) {
@@ -152,7 +157,8 @@ final class QueryQueue {
         }
         int places = Math.min(window.size(cores), limitOfASide());
         return batches.values().stream()
-                .filter(batch -> batch.anyWaiting().filter(this::mayRun).isPresent() && hasPlace(batch, places))
+                .filter(batch ->
+                        batch.anyWaiting().filter(this::mayRun).isPresent() && hasPlace(batch, places, nowMillis))
                 .min(Comparator.comparing((BatchQueue batch) -> deadlineIfLate(batch, nowMillis))
                         .thenComparingInt(BatchQueue::running))
                 .map(batch -> batch.startNext(batch.terms().parallel().orElse(places), nowMillis));
@@ -167,10 +173,12 @@ final class QueryQueue {
     }
 
     /** Every batch may run one query, so that none stands still behind another. */
-    private boolean hasPlace(BatchQueue batch, int places) {
+    private boolean hasPlace(BatchQueue batch, int places, long nowMillis) {
         return batch.terms().parallel().isPresent()
                 ? batch.running() < batch.terms().parallel().getAsInt()
-                : placesTaken() < places || batch.placesTaken() == 0;
+                : placesInWindow() < places
+                        || batch.placesTaken() == 0
+                        || placesTaken() < places + extraPlaces() && batch.hasOutsized(places, nowMillis);
     }
 
     private static Instant deadlineIfLate(BatchQueue batch, long nowMillis) {
@@ -194,6 +202,16 @@ final class QueryQueue {
 
     private int placesTaken() {
         return batches.values().stream().mapToInt(BatchQueue::placesTaken).sum();
+    }
+
+    private int placesInWindow() {
+        int reduced =
+                batches.values().stream().mapToInt(BatchQueue::placesOfReduced).sum();
+        return placesTaken() - Math.min(reduced, extraPlaces());
+    }
+
+    private int extraPlaces() {
+        return cores / CORES_FOR_AN_EXTRA_PLACE;
     }
 
     private static void count(Map<String, Integer> counts, String key, int change) {

@@ -20,6 +20,9 @@ final class ScheduledQuery {
     long heldMillis;
     boolean isRunaway;
 
+    /** Whether its latest reduction has ended, so that it joins, or writes its result. */
+    boolean isReduced;
+
     ScheduledQuery(String id, QueryDemand demand) {
         this.id = id;
         this.demand = demand;

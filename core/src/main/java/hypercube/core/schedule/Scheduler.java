@@ -97,6 +97,16 @@ public final class Scheduler implements AutoCloseable {
         return leases;
     }
 
+    /** Runs one of a query's reductions. After that the query may leave its place in the window to another. */
+    public <T> T reducing(String query, Supplier<T> reduction) {
+        post(new SchedulerEvent.QueryReduced(query, false));
+        try {
+            return reduction.get();
+        } finally {
+            post(new SchedulerEvent.QueryReduced(query, true));
+        }
+    }
+
     /** @param query the id of the query's lease, or if it has none, any name that its other rounds use too */
     public synchronized RoundLease openRound(String query) {
         var lease = new RoundLease(serials.incrementAndGet(), this);

@@ -15,6 +15,9 @@ sealed interface SchedulerEvent {
 
     record QuerySubmitted(String query, QueryDemand demand) implements SchedulerEvent {}
 
+    /** One of the query's reductions has ended, or else another has begun. */
+    record QueryReduced(String query, boolean hasEnded) implements SchedulerEvent {}
+
     /** The query has finished, failed or been cancelled, whether or not it had started. */
     record QueryEnded(String query) implements SchedulerEvent {}
 

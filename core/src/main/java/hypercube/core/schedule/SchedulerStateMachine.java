@@ -106,6 +106,8 @@ final class SchedulerStateMachine {
             queries.pause(paused.isPaused());
         } else if (event instanceof SchedulerEvent.QuerySubmitted submitted) {
             queries.submit(new ScheduledQuery(submitted.query(), submitted.demand()), nowMillis, decisions::add);
+        } else if (event instanceof SchedulerEvent.QueryReduced reduced) {
+            queries.find(reduced.query()).ifPresent(query -> query.isReduced = reduced.hasEnded());
         } else if (event instanceof SchedulerEvent.QueryEnded ended) {
             queries.end(ended.query());
             madeProgress();

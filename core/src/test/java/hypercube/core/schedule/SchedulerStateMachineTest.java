@@ -156,6 +156,36 @@ class SchedulerStateMachineTest {
     }
 
     @Test
+    void aFewQueriesThatArePastTheirReductionsLeaveTheirPlacesToOthers() {
+        batch(new BatchTerms("night", Optional.empty(), OptionalInt.empty()), many(500));
+        List<String> window = List.copyOf(started());
+        tell(new SchedulerEvent.QueryReduced(window.get(0), true));
+        assertEquals(window.size() + 1, started().size());
+        tell(new SchedulerEvent.QueryReduced(window.get(0), false));
+        end(window.get(1));
+        assertEquals(window.size() + 1, started().size());
+        window.forEach(query -> tell(new SchedulerEvent.QueryReduced(query, true)));
+        assertEquals(window.size() + cores / 10, machine.status().runningQueries());
+    }
+
+    @Test
+    void anOutsizedQueryWaitsNeitherForAPlaceNorForItsAnalystsTurn() {
+        var terms = new BatchTerms("night", Optional.empty(), OptionalInt.empty());
+        batch(terms, many(100));
+        int window = started().size();
+        batch(terms, "y/heavy 1");
+        for (int number = 0; number < 5; number++) {
+            var demand = new QueryDemand("ring", OPERATOR, "x", Optional.of(terms), "ring", 1e6 + number);
+            tell(new SchedulerEvent.QuerySubmitted("ring " + number, demand));
+        }
+        assertEquals(
+                List.of("ring 0", "ring 1", "ring 2"),
+                started().subList(window, started().size()));
+        end("x/a 0");
+        assertEquals(List.of("ring 4"), started().subList(window + 3, started().size()));
+    }
+
+    @Test
     void anAnalystWithManyQueriesWaitsForTheOthersTurns() {
         batch(terms(1), "greedy/a 1", "greedy/a 2", "greedy/a 3", "modest/a 4", "shy/a 5");
         assertEquals(List.of("greedy/a 1", "modest/a 4", "shy/a 5", "greedy/a 2", "greedy/a 3"), runFor(1, 1, 1, 1));

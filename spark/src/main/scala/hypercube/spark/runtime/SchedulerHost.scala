@@ -43,8 +43,10 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
   }
 
   /** Opens a round for the query that this thread works for. */
-  def openRound(scope: QueryScope): RoundLease =
-    scheduler.openRound(Option(runtime.context.getLocalProperty(QueryPool.LeaseProperty)).getOrElse(scope.root.id))
+  def openRound(scope: QueryScope): RoundLease = scheduler.openRound(queryOf(scope))
+
+  /** Runs a reduction of that query. */
+  def reducing[T](scope: QueryScope)(reduction: => T): T = scheduler.reducing(queryOf(scope), () => reduction)
 
   override def measure(): ClusterReading = {
     val answers = runtime.measureExecutors(1.second)
@@ -97,6 +99,9 @@ private[spark] final class SchedulerHost(runtime: DriverRuntime) extends Schedul
 
   override def warn(message: String, cause: Optional[Throwable]): Unit =
     LoggerFactory.getLogger(classOf[Scheduler]).warn(message, cause.orElse(null))
+
+  private def queryOf(scope: QueryScope): String =
+    Option(runtime.context.getLocalProperty(QueryPool.LeaseProperty)).getOrElse(scope.root.id)
 
   /** Since the last measurement, by executor. The driver is None. */
   private def busyCores(answers: Seq[ExecutorReading]): Map[Option[String], Double] = {
