@@ -13,6 +13,7 @@ import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.internals.CollectJob;
 import hypercube.spark.runtime.codegen.PackedRows;
 import hypercube.store.disk.FileChecksum;
+import hypercube.store.disk.ParallelIo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +21,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.fs.Path;
@@ -52,6 +54,9 @@ public record ResultFiles(
         ResultFormat format) {
     /** What all tasks of a query together may send back, rather than write. */
     private static final int REPLY_BYTES = 16 << 20;
+
+    /** A result may have a file from each core, and the gateway waits for the NameNode's journal at each step on one. */
+    static final int FILES_AT_ONCE = 16;
 
     /** The rows themselves, or else the file that holds them and only the first of them. */
     @DefaultSerializer(JavaSerializer.class) // A site may use Kryo, which cannot write a record.
@@ -87,14 +92,7 @@ public record ResultFiles(
         var head = new ByteArrayOutputStream();
         var rest = Iterators.peekingIterator(replies.iterator());
         encoder.write(rowsUntilNextFile(rest), head);
-        var files = new ArrayList<TaskOutput>();
-        while (rest.hasNext()) {
-            files.add(rest.next());
-            Iterator<InternalRow> between = rowsUntilNextFile(rest);
-            if (between.hasNext()) {
-                files.add(write(encoder, between, new Path(scratch, "replies-" + files.size())));
-            }
-        }
+        List<TaskOutput> files = filesOf(rest, encoder, scratch);
         byte[] headBytes = head.toByteArray();
         return new ResultFiles(
                 headBytes,
@@ -109,6 +107,27 @@ public record ResultFiles(
                 Lists.newArrayList(
                         Iterables.limit(Iterables.concat(Lists.transform(replies, TaskOutput::packed)), firstRows)),
                 format);
+    }
+
+    /** The rows that came back between two tasks' files get a file too. Only this thread has the settings to encode them. */
+    private static List<TaskOutput> filesOf(PeekingIterator<TaskOutput> replies, Encoder encoder, Path scratch)
+            throws IOException {
+        var files = new ArrayList<TaskOutput>();
+        var unwritten = new ArrayList<Map.Entry<Path, byte[]>>();
+        while (replies.hasNext()) {
+            files.add(replies.next());
+            Iterator<InternalRow> between = rowsUntilNextFile(replies);
+            if (between.hasNext()) {
+                var encoded = new ByteArrayOutputStream();
+                long rows = encoder.write(between, encoded);
+                byte[] bytes = encoded.toByteArray();
+                var file = new Path(scratch, "replies-" + files.size());
+                unwritten.add(Map.entry(file, bytes));
+                files.add(new TaskOutput(null, file.toString(), bytes.length, FileChecksum.of(bytes), rows));
+            }
+        }
+        ParallelIo.forEach(unwritten, FILES_AT_ONCE, file -> GatewayFiles.write(file.getKey(), file.getValue()));
+        return files;
     }
 
     private static Iterator<InternalRow> rowsUntilNextFile(PeekingIterator<TaskOutput> replies) {

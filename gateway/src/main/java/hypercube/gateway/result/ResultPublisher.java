@@ -8,6 +8,7 @@ import hypercube.gateway.Json;
 import hypercube.store.ResultReport;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.disk.ParallelIo;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
@@ -84,9 +86,10 @@ public final class ResultPublisher implements AutoCloseable {
     public void publish(ResultFiles result, String report) throws IOException {
         JsonNode described = Json.read(report, JsonNode.class);
         GatewayFiles.write(part(draft, described, 0), result.head());
-        for (int i = 0; i < result.parts().size(); i++) {
-            GatewayFiles.rename(result.parts().get(i), part(draft, described, i + 1));
-        }
+        ParallelIo.forEach(
+                IntStream.range(0, result.parts().size()).boxed().toList(),
+                ResultFiles.FILES_AT_ONCE,
+                i -> GatewayFiles.rename(result.parts().get(i), part(draft, described, i + 1)));
         publishDraft(report, described);
     }
 
@@ -94,7 +97,7 @@ public final class ResultPublisher implements AutoCloseable {
     public void publishCopy(Path original, int parts, String report, Runnable requireRoom) throws IOException {
         byte[] originalReport = GatewayFiles.read(new Path(original, REPORT), 0, MAX_REPORT_BYTES);
         JsonNode described = Json.read(new String(originalReport, StandardCharsets.UTF_8), JsonNode.class);
-        for (int i = 0; i <= parts; i++) {
+        ParallelIo.forEach(IntStream.rangeClosed(0, parts).boxed().toList(), ResultFiles.FILES_AT_ONCE, i -> {
             FileChecksum recorded = ResultReport.checksumIn(described, i);
             FileChecksum copied =
                     GatewayFiles.copy(part(original, described, i), part(draft, described, i), requireRoom);
@@ -104,7 +107,7 @@ public final class ResultPublisher implements AutoCloseable {
                         "The result is damaged, so it was not published: %s fails its checksum. Run the query again."
                                 .formatted(part(original, described, i)));
             }
-        }
+        });
         publishDraft(report, described);
     }
 
