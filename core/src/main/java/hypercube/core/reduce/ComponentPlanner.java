@@ -36,7 +36,7 @@ final class ComponentPlanner {
     private static final double WORTH_SEEDING_AGAIN = 0.7;
 
     /** So many paths end in 99% of a mask's 64 buckets, so hardly a row is found to be in no ring. */
-    private static final double PATHS_THAT_FILL_A_MASK = 5 * Long.SIZE;
+    static final double PATHS_THAT_FILL_A_MASK = 5 * Long.SIZE;
 
     final Component component;
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** A rough forecast of the partial tuples that a join of a component's survivors forms. */
@@ -69,6 +70,11 @@ final class PathForecast {
      * has fewest such paths. Otherwise it is 0. Keys count as equally busy, so that no hub inflates the figure.
      */
     double pathsRoundRing(ReductionPlan plan) {
+        return pathsRoundRing(plan, graph, this::rowsPerKey);
+    }
+
+    /** The same, by other counts. They are asked for only if there is such a ring. */
+    static double pathsRoundRing(ReductionPlan plan, HopGraph graph, ToDoubleFunction<End> rowsPerKey) {
         Map<Integer, List<End>> hops = new TreeMap<>();
         for (Junction junction : graph.junctions) {
             List<End> cyclic =
@@ -87,7 +93,8 @@ final class PathForecast {
             return 0;
         }
         return hops.values().stream()
-                .mapToDouble(ends -> Math.min(rowsPerKey(ends.get(0)), rowsPerKey(ends.get(ends.size() - 1))))
+                .mapToDouble(ends -> Math.min(
+                        rowsPerKey.applyAsDouble(ends.get(0)), rowsPerKey.applyAsDouble(ends.get(ends.size() - 1))))
                 .sorted()
                 .limit(hops.size() - 1L)
                 .reduce(1, (product, rows) -> product * rows);

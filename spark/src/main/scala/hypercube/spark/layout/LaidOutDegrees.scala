@@ -37,7 +37,7 @@ private[spark] final class LaidOutDegrees private (session: SparkSession, layout
   private def atMost(degree: Double) = KeyDegrees.atMost(table.rows.toDouble, degree)
 
   private def ofCopy(copy: Int): Option[KeyDegrees] =
-    try layout.ready.map(_.degrees(index, copy).get())
+    try layout.ready.map(_.degrees(index, copy).get().all)
     catch { case _: ExecutionException => None }
 }
 

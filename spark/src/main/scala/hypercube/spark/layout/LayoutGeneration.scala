@@ -10,7 +10,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
-import hypercube.core.layout.{CopyDegrees, KeyDegrees, LayoutStorage, LocalLayout, ShardAssignment}
+import hypercube.core.layout.{CopyDegrees, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.layout.facts.{FactFunction, MadeFact}
@@ -57,7 +57,7 @@ private[spark] final class LayoutGeneration(
 
   private val loss = new AtomicReference[LayoutLostException]
   private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
-  private val knownDegrees = new ConcurrentHashMap[(Int, Int), CompletableFuture[KeyDegrees]]
+  private val knownDegrees = new ConcurrentHashMap[(Int, Int), CompletableFuture[CopyDegrees]]
   private val facts = new ConcurrentHashMap[(Int, Int), CompletableFuture[MadeFact]]
   private val unreportedFacts = new ConcurrentLinkedQueue[(Long, Long)]
   private val accounted = mutable.Set(id)
@@ -318,12 +318,11 @@ private[spark] final class LayoutGeneration(
   }
 
   /** The members are asked once for each copy. */
-  def degrees(table: Int, copy: Int): CompletableFuture[KeyDegrees] = knownDegrees.computeIfAbsent(
+  def degrees(table: Int, copy: Int): CompletableFuture[CopyDegrees] = knownDegrees.computeIfAbsent(
     table -> copy,
     _ =>
       askEach[CopyDegrees](_ => LayoutCommand.Degrees(table, copy))
         .reduce((some, more) => some.thenCombine[CopyDegrees, CopyDegrees](more, _.and(_)))
-        .thenApply(_.all)
   )
 
   /** Has the members make the fact, unless they have been told to before. */

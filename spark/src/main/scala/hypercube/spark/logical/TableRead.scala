@@ -19,6 +19,12 @@ final case class TableRead(
     ranges: Seq[RangeFilter],
     predicates: Seq[Expression]) {
 
+  /** The ranges that ask for more than a value. */
+  def narrowRanges: Seq[RangeFilter] = ranges.filter(range => range.low > Long.MinValue || range.high < Long.MaxValue)
+
+  /** Likewise. */
+  def narrowPredicates: Seq[Expression] = predicates.filterNot(_.isInstanceOf[IsNotNull])
+
   /**
    * With those of the filters that read only the table's own columns.
    *

@@ -1,7 +1,15 @@
 package hypercube.spark.planner
 
 import hypercube.spark.layout.{ClusterLayout, KeyStatistics, LaidOutDegrees, LayoutDefinition}
-import hypercube.spark.logical.scans.{CopyChoice, NumberedScan, OpenBlock, OpenedPlan, PossibleErrors, TableProbe}
+import hypercube.spark.logical.scans.{
+  CopyChoice,
+  HopLookups,
+  NumberedScan,
+  OpenBlock,
+  OpenedPlan,
+  PossibleErrors,
+  TableProbe
+}
 import hypercube.spark.runtime.{HypercubeConf, HypercubeSettings}
 import scala.collection.mutable
 
@@ -47,6 +55,10 @@ private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeC
         def liesByAKey = OpenedPlan.scansOf(block.children(step.guest)).exists(scan => keyed(scan.number))
         !step.multiplies || step.keys.isEmpty || liesByAKey && !step.isCountedIn(block)
       })
+
+  /** Whether neither probes nor lookups could do any of the block's joins where its rows lie. */
+  def isLeftToAGrid(block: OpenBlock): Boolean =
+    orderOf(block).forall(order => order.fromLargest.isEmpty && HopLookups.in(block, order).isEmpty)
 
   def placement(errors: PossibleErrors, spread: RowSpread): Option[JoinPlacement] =
     Option.when(mayProbe)(

@@ -75,7 +75,7 @@ private[spark] final class QueryReducer(
   def reduce(opened: LogicalPlan, hopedFor: Option[ScanGraph] = None): Option[ReducedPlan] = {
     val graph = hopedFor.getOrElse(ScanGraph.hopedFor(opened))
     Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
-      val outcome = reduceBy(opened, graph)
+      val outcome = runtime.scheduling.reducing(scope)(reduceBy(opened, graph))
       outcome.left.foreach(_.foreach(progress.declined))
       outcome.toOption
     }
@@ -170,6 +170,7 @@ private[spark] final class QueryReducer(
             .finder(session, built, batch.fold(Seq.empty[ScanGraph])(_.plannedJoins), conf.features.eager)
           planner = new ReductionPlanner(graph, layout, tables.definition, settings, Some(copies), facts)
           _ <- Either.cond(isOfUse(planner) || tables.hasStageInPlace, (), tables.notes.lastOption)
+          _ <- futility(opened, planner, options, tables, layout, built).map(Some(_)).toLeft(())
           reduced <- reduceOn(opened, planner, options, errors, tables, layout, built, isRepeat)
         } yield reduced)
       } catch {
@@ -200,6 +201,43 @@ private[spark] final class QueryReducer(
       for (index <- definition.indexOf(table); column <- definition.tables(index).copies.columnOf(ordinal))
         yield generation.tables(index).extremes.get(column))
 
+  /** Says why, if the join would read its tables unreduced in the end. Its grid then waits for no pass and no cover. */
+  private def futility(
+      opened: LogicalPlan,
+      planner: ReductionPlanner,
+      options: JoinOptions,
+      tables: QueryTables,
+      layout: ClusterLayout,
+      generation: LayoutGeneration): Option[String] = {
+    val blocks = opened.collect { case open: OpenBlock => open }
+    def isLarge = planner.atoms.exists(_.read.table.rows > conf.magnify.rowLimit(QueryReducer.RowsThatNeedAGrid))
+    val isOpen = planner.graph.isUnfiltered && tables.temporary.isEmpty && !conf.features.eager && isLarge &&
+      planner.atoms.size == planner.graph.atoms.size && blocks.size == 1 && canFold(blocks)
+    for {
+      plan <- Option.when(isOpen)(planner.plan(tables.summaries, limits(layout, coversOthers = false)))
+      left <- ThinningForecast
+        .ifInVain(plan, rows => generation.degrees(plan.atoms.get(rows.atom).table, rows.copy).get().sketch)
+        .toScala
+      if !costsLessThanTheFiles(blocks, planner, left, layout.definition.plannedCluster(session))
+      if blocks.forall(options.isLeftToAGrid)
+    } yield {
+      reportLayout(layout, generation)
+      f"semi-joins would leave about ${left.rows}%,d of ${left.filteredRows}%,d rows"
+    }
+  }
+
+  private def canFold(blocks: Seq[OpenBlock]): Boolean =
+    blocks.exists(_.cube.block.sharesSources) && blocks.forall(_.children.forall(OpenedPlan.onlyScans))
+
+  /** Charges the query for the layout's building, unless another has been, and gives a note on that. */
+  private def reportLayout(layout: ClusterLayout, generation: LayoutGeneration): Option[String] = {
+    if (hasPriority) layout.reportBackgroundWork(listener)
+    SurvivorService.reportLayout(generation, listener).map { cost =>
+      f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
+        f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
+    }
+  }
+
   private def reduceOn(
       opened: LogicalPlan,
       planner: ReductionPlanner,
@@ -210,11 +248,7 @@ private[spark] final class QueryReducer(
       generation: LayoutGeneration,
       isRepeat: Boolean) = {
     val lost = Option.when(isRepeat)("The layout was lost in a pass, so the semi-joins were begun again.")
-    if (hasPriority) layout.reportBackgroundWork(listener)
-    val built = SurvivorService.reportLayout(generation, listener).map { cost =>
-      f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
-        f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
-    }
+    val built = reportLayout(layout, generation)
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
     generation.reportFactsTo(listener)
     val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty && planner.atoms.nonEmpty)
@@ -257,8 +291,7 @@ private[spark] final class QueryReducer(
     val blocks = opened.collect { case open: OpenBlock => open }
     val mayFold =
       !reduced.hasJoinedHops && !costsLessThanTheFiles(blocks, planner, run.result, cluster) && reduced.plan.exists(
-        _.isInstanceOf[CubeJoin]) && blocks.exists(_.cube.block.sharesSources) &&
-        blocks.forall(_.children.forall(OpenedPlan.onlyScans))
+        _.isInstanceOf[CubeJoin]) && canFold(blocks)
     // A covered reduction has counted only the rows that its cover had left.
     def filteredRows = covers
       .filter(_ => covering.isDefined)
@@ -391,6 +424,9 @@ private[spark] object QueryReducer {
 
   /** A few seconds' work at most, since bounds spare the join most of them. */
   private val SingleCellPaths = 100000000L
+
+  /** A ring that fills its cycle masks has more paths through so many rows than any single cell is given. */
+  private val RowsThatNeedAGrid = 2000000L
 
   private val ExecutorsWorthACell = 32.0
 

@@ -129,7 +129,7 @@ private[facts] final class FactCompiler(session: SparkSession, layout: ClusterLa
       own <- copy.toSeq.map(laidOut(table).get.copies.keys(_).columns.map(_._1)) if !isSmall(lookup)
       (key, theirs) <- laidOut(lookup.table).get.copies.keys.zipWithIndex
       if key.columns.corresponds(own)((partner, column) => equal.contains(partner._1 -> column))
-      mostRows = generation.degrees(definition.indexOf(lookup.table).get, theirs).get().largest
+      mostRows = generation.degrees(definition.indexOf(lookup.table).get, theirs).get().all.largest
       if mostRows <= (if (own.size < keysOf(lookup).size) MostRowsOfAKey else PartnerTable.MostCandidates)
     } yield Meeting(theirs, own.size, mostRows)
     meetings.headOption

@@ -20,6 +20,11 @@ final case class ScanGraph(
     quorums: Seq[HopQuorum]) {
   def isEmpty: Boolean = atoms.isEmpty
 
+  /** Whether its rows need only meet by their keys, so that only a lack of partners can thin them. */
+  def isUnfiltered: Boolean = lookups.isEmpty && bounds.isEmpty && quorums.isEmpty && atoms.forall { atom =>
+    Seq(atom.read.narrowRanges, atom.read.narrowPredicates, atom.factRanges, atom.factPredicates).forall(_.isEmpty)
+  }
+
   /** Whether it joins nothing and groups nothing by a column, so that any copy of its tables serves it. */
   def onlyScans: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
 }
