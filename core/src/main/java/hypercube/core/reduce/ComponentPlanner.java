@@ -1,6 +1,5 @@
 package hypercube.core.reduce;
 
-import hypercube.core.reduce.HopGraph.End;
 import hypercube.core.reduce.HopGraph.Junction;
 import hypercube.core.reduce.ShardOperation.AwaitMemory;
 import hypercube.core.reduce.ShardOperation.Count;
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p>Semi-joins alone keep paths that never close a ring. If many rows are left, the rows at one link of a cycle get a
  * bit for the bucket of their key, and the same revisions then carry these <i>cycle masks</i> round it. A row whose mask
- * has become empty is in no ring.
+ * has become empty is in no ring. See journal/decisions/less-work-in-a-pass.md for when they are seeded.
  */
 final class ComponentPlanner {
     private static final int PASSES_PER_LINK = 24;
@@ -33,7 +32,11 @@ final class ComponentPlanner {
     private static final double FREE_ROWS = 200_000;
 
     private static final int MOST_SEEDINGS = 3;
+    private static final int MOST_SEEDINGS_OF_A_RING = 8;
     private static final double WORTH_SEEDING_AGAIN = 0.7;
+
+    /** A link that has so many times fewer rows than a lap's last is the better one to seed. */
+    private static final int MUCH_NARROWER = 2;
 
     /** So many paths end in 99% of a mask's 64 buckets, so hardly a row is found to be in no ring. */
     static final double PATHS_THAT_FILL_A_MASK = 5 * Long.SIZE;
@@ -44,12 +47,17 @@ final class ComponentPlanner {
     private final LiveCounts counts;
     private final RevisionSelector selector;
     private final PathForecast forecast;
+    private final boolean isRing;
     private final List<Junction> seeded = new ArrayList<>();
 
     private int passes;
     private double visitedRows;
     private boolean isRevising;
     private long rowsWhenSeeded = Long.MAX_VALUE;
+    private long fewestWhenSeeded = Long.MAX_VALUE;
+
+    /** Whether the present lap takes a ring's masks back to where they were seeded. */
+    private boolean isReturning;
 
     /** What has been decided on, and may still need preparations: some revisions, or else a link to seed. */
     private List<Revision> due = List.of();
@@ -65,6 +73,7 @@ final class ComponentPlanner {
         this.counts = counts;
         var graph = new HopGraph(plan, component);
         this.selector = new RevisionSelector(plan, component, graph, counts, costs);
+        this.isRing = graph.isRing();
         this.forecast = new PathForecast(graph, counts);
         // Witnesses are left without a lookup to serve where the layout lacks its target's key.
         this.isRevising =
@@ -145,6 +154,12 @@ final class ComponentPlanner {
                 && selector.coreRows() <= plan.limits().enoughRows();
         due = selector.takeLookups();
         if (due.isEmpty() && !isEnough) {
+            due = selector.inLap();
+            if (due.isEmpty() && isRing) {
+                followLap();
+            }
+        }
+        if (due.isEmpty() && seeding == null && !isEnough) {
             due = selector.inward();
             seeding = due.isEmpty() ? linkToSeed().orElse(null) : null;
         }
@@ -172,20 +187,55 @@ final class ComponentPlanner {
         return isRead || rows == 0 ? Double.POSITIVE_INFINITY : Math.max(rows, FREE_ROWS);
     }
 
+    /**
+     * What a ring's last link has lost in a lap must go back round it in any case, and new masks can go with it. But masks fill
+     * up where many rows lead to few, so a much narrower link is seeded instead, once the masks that there are have come back.
+     */
+    private void followLap() {
+        Optional<Junction> last = selector.lapEnd();
+        Optional<Junction> narrowest = selector.cyclicJunctions().min(Comparator.comparingLong(this::fewestRows));
+        if (narrowest.isEmpty() || last.isEmpty() && !isReturning) {
+            return;
+        }
+        long fewest = fewestRows(narrowest.get());
+        Optional<Junction> near =
+                last.filter(link -> fewestRows(link) > 0 && fewestRows(link) <= MUCH_NARROWER * fewest);
+        isReturning = !isReturning && near.isEmpty() && !seeded.isEmpty();
+        if (isReturning) {
+            selector.beginLap(last.get());
+            due = selector.inLap();
+            isReturning = !due.isEmpty();
+        }
+        boolean pays =
+                fewest * selector.cyclicJunctions().count() >= plan.limits().leastMaskedRows()
+                        && fewest < LiveCounts.SHRUNK * fewestWhenSeeded;
+        if (due.isEmpty() && pays && maySeed(selector.coreRows())) {
+            seeding = near.orElse(narrowest.get());
+            fewestWhenSeeded = fewest;
+        }
+    }
+
     private Optional<Junction> linkToSeed() {
         long rows = selector.coreRows();
-        boolean pays = seeded.size() < MOST_SEEDINGS
-                && rows >= plan.limits().leastMaskedRows()
-                && rows <= plan.limits().mostMaskedRows()
-                && rows < WORTH_SEEDING_AGAIN * rowsWhenSeeded
+        boolean pays =
+                rows >= plan.limits().leastMaskedRows() && rows < WORTH_SEEDING_AGAIN * rowsWhenSeeded && maySeed(rows);
+        return selector.cyclicJunctions()
+                .filter(junction -> pays)
+                .min(Comparator.<Junction, Boolean>comparing(seeded::contains).thenComparingLong(this::fewestRows));
+    }
+
+    private boolean maySeed(long coreRows) {
+        return seeded.size() < (isRing ? MOST_SEEDINGS_OF_A_RING : MOST_SEEDINGS)
+                && coreRows <= plan.limits().mostMaskedRows()
                 && forecast.pathsRoundRing(plan) < PATHS_THAT_FILL_A_MASK;
-        return selector.liveJunctions()
-                .filter(junction -> pays && cyclicEnds(junction).findAny().isPresent())
-                .min(Comparator.<Junction, Boolean>comparing(seeded::contains)
-                        .thenComparingLong(junction -> cyclicEnds(junction)
-                                .mapToLong(end -> counts.rows(end.atoms))
-                                .min()
-                                .orElseThrow()));
+    }
+
+    /** Among the link's ends that lie on a cycle, or 0 if it has none. */
+    private long fewestRows(Junction junction) {
+        return junction.cyclicEnds()
+                .mapToLong(end -> counts.rows(end.atoms))
+                .min()
+                .orElse(0);
     }
 
     /** Later seedings have fewer rows, so the memory for the first serves them too. */
@@ -203,13 +253,9 @@ final class ComponentPlanner {
     }
 
     private List<AtomCopy> seeds() {
-        return cyclicEnds(seeding)
+        return seeding.cyclicEnds()
                 .flatMap(end -> counts.withoutEmpty(end.atoms).stream())
                 .toList();
-    }
-
-    private static Stream<End> cyclicEnds(Junction junction) {
-        return junction.inner().stream().filter(end -> end.isCyclic);
     }
 
     /** What is left to do once revising has stopped. */

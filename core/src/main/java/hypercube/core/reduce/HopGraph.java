@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The shape of a component. Atoms that share an end of a link are branches of one union, and count as one <i>hop</i>.
@@ -58,6 +59,10 @@ final class HopGraph {
         boolean isInCore() {
             return inner.size() > 1;
         }
+
+        Stream<End> cyclicEnds() {
+            return inner.stream().filter(end -> end.isCyclic);
+        }
     }
 
     final List<Junction> junctions;
@@ -99,6 +104,19 @@ final class HopGraph {
         return hopOf[atom];
     }
 
+    List<End> cyclicEnds() {
+        return links.stream().flatMap(List::stream).filter(end -> end.isCyclic).toList();
+    }
+
+    /** Whether it has just one cycle. */
+    boolean isRing() {
+        List<End> cyclic = cyclicEnds();
+        long hops = cyclic.stream().mapToInt(end -> end.hop).distinct().count();
+        return hops > 0
+                && cyclic.size() == 2 * hops
+                && cyclic.stream().map(linkOf::get).distinct().count() == hops;
+    }
+
     static boolean haveBounds(ReductionPlan plan, End one, End other) {
         return isBoundedBy(plan, one, other) || isBoundedBy(plan, other, one);
     }
@@ -112,7 +130,7 @@ final class HopGraph {
         return false;
     }
 
-    private static boolean has(End end, int atom) {
+    static boolean has(End end, int atom) {
         for (AtomCopy rows : end.atoms) {
             if (rows.atom() == atom) {
                 return true;

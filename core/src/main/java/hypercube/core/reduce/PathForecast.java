@@ -76,18 +76,10 @@ final class PathForecast {
     /** The same, by other counts. They are asked for only if there is such a ring. */
     static double pathsRoundRing(ReductionPlan plan, HopGraph graph, ToDoubleFunction<End> rowsPerKey) {
         Map<Integer, List<End>> hops = new TreeMap<>();
-        for (Junction junction : graph.junctions) {
-            List<End> cyclic =
-                    junction.inner().stream().filter(end -> end.isCyclic).toList();
-            if (cyclic.size() > 2) {
-                return 0;
-            }
-            cyclic.forEach(end ->
-                    hops.computeIfAbsent(end.hop, any -> new ArrayList<>()).add(end));
-        }
-        List<End> all = hops.values().stream().flatMap(List::stream).toList();
-        if (all.isEmpty()
-                || all.size() != 2 * hops.size()
+        List<End> all = graph.cyclicEnds();
+        all.forEach(
+                end -> hops.computeIfAbsent(end.hop, any -> new ArrayList<>()).add(end));
+        if (!graph.isRing()
                 || all.stream()
                         .anyMatch(one -> all.stream().anyMatch(other -> HopGraph.haveBounds(plan, one, other)))) {
             return 0;

@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.query.InequalityBound;
 import hypercube.core.reduce.HopGraph.End;
 import hypercube.core.reduce.ShardOperation.Revise;
 import hypercube.core.reduce.ShardOperation.Scan;
@@ -7,11 +8,20 @@ import hypercube.core.reduce.ShardOperation.SemiJoin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Semi-joins among some ends of a link or a lookup that have been decided on, and what must be done before them. */
 final class Revision {
     /** Telling a copy of so many times the rows that a revision will touch there costs more than it saves. */
     private static final double WORTH_TRANSFERRING = 16;
+
+    /** A guess at which bounds remove most: more of them, or else those with smaller factors and offsets. */
+    static final Comparator<Revision> NARROWEST_FIRST = Comparator.<Revision>comparingLong(
+                    revision -> -revision.bounds().count())
+            .thenComparingDouble(revision ->
+                    revision.bounds().mapToDouble(InequalityBound::factor).sum())
+            .thenComparingDouble(revision ->
+                    revision.bounds().mapToDouble(InequalityBound::offset).sum());
 
     final List<End> ends;
 
@@ -116,6 +126,12 @@ final class Revision {
                 .mapToLong(
                         end -> atoms(end).stream().mapToLong(counts::heavyKeys).reduce(0, (a, b) -> a | b))
                 .reduce(-1, (a, b) -> a & b);
+    }
+
+    private Stream<InequalityBound> bounds() {
+        return plan.bounds().stream()
+                .filter(bound -> Stream.of(bound.low(), bound.high())
+                        .allMatch(side -> ends.stream().anyMatch(end -> HopGraph.has(end, side.atom()))));
     }
 
     private End leader() {

@@ -9,13 +9,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Knows which of a component's revisions are due.
  *
- * <p>A link of the core is revised again whenever one of its hops has shrunk by a fifth. Ears go in Yannakakis's order:
+ * <p>The core's links are first revised once each, which is a <i>lap</i>. After that a link is revised again whenever one of
+ * its hops has shrunk by a fifth. In a ring, each seeding of cycle masks begins another lap. Ears go in Yannakakis's order:
  * a selective one is applied <i>inward</i> to what it hangs on, and all are thinned <i>outward</i> once the core has
  * come to rest. The core's shrinking never makes an inward revision due.
  */
@@ -49,6 +52,12 @@ final class RevisionSelector {
     /** By ear, the rows of what it hangs on. */
     private final Map<End, Long> innerRowsWhenThinned = new HashMap<>();
 
+    /** The links that the present lap has yet to revise. */
+    private final Set<Junction> ahead = new HashSet<>();
+
+    private boolean lapCarriesMasks;
+    private Junction lapEnd;
+
     RevisionSelector(
             ReductionPlan plan, Component component, HopGraph graph, LiveCounts counts, RevisionCostModel costs) {
         this.plan = plan;
@@ -56,6 +65,7 @@ final class RevisionSelector {
         this.counts = counts;
         this.costs = costs;
         this.lookups = new ArrayList<>(component.lookups());
+        graph.junctions.stream().filter(Junction::isInCore).forEach(ahead::add);
     }
 
     /** For each target, the most selective of the lookups that are left. Each is handed out once. */
@@ -80,6 +90,27 @@ final class RevisionSelector {
 
     /** The cheapest of those that may thin the core, directly or through an ear. */
     List<Revision> inward() {
+        return inward(this::shrunkEnds);
+    }
+
+    /** The same without the links that this lap has revised. Empty if it has ended. */
+    List<Revision> inLap() {
+        List<Revision> due = inward(junction -> !ahead.contains(junction)
+                ? List.of()
+                : shrunkEnds(junction).stream()
+                        .filter(end -> !lapCarriesMasks || bringsMasks(end))
+                        .toList());
+        // The masks from both ways round must meet at a link. In a hop, each would stay in its own copy.
+        return lapCarriesMasks && ahead.size() == 2 && due.size() > 1 ? due.subList(0, 1) : due;
+    }
+
+    /** The link that ended the lap, whose ends have profited by all the others. Empty before that. */
+    Optional<Junction> lapEnd() {
+        return Optional.ofNullable(lapEnd).filter(junction -> liveJunctions().anyMatch(junction::equals));
+    }
+
+    /** @param news gives the inner ends of a link that are to thin the others */
+    private List<Revision> inward(Function<Junction, List<End>> news) {
         List<Revision> due = new ArrayList<>();
         Set<Integer> waitingHops = new HashSet<>();
         double mostForAnEar = Math.max(WORTH_DEFERRING * costs.ofRows(coreRows()), costs.ofRows(FEW_ROWS));
@@ -89,7 +120,7 @@ final class RevisionSelector {
             List<End> ears = junction.ears().stream()
                     .filter(ear -> !waitingHops.contains(ear.hop) && hasNews(ear, junction))
                     .toList();
-            List<End> shrunk = junction.inner().stream().filter(this::hasShrunk).toList();
+            List<End> shrunk = news.apply(junction);
             if (ears.isEmpty() && (shrunk.isEmpty() || !junction.isInCore())) {
                 continue;
             }
@@ -133,6 +164,7 @@ final class RevisionSelector {
         for (Junction junction : graph.junctions) {
             if (revision.ends.containsAll(junction.inner())) {
                 junction.inner().forEach(this::noteWeight);
+                lapEnd = ahead.remove(junction) && ahead.isEmpty() ? junction : lapEnd;
             }
             for (End ear : junction.ears()) {
                 if (revision.ends.contains(ear)) {
@@ -143,13 +175,27 @@ final class RevisionSelector {
         }
     }
 
-    /** Makes due only what the masks will change: the seeded link's neighbours, and from there on. */
+    /** Makes due what the masks will change: the seeded link's neighbours, and from there on. */
     void seeded(Junction seed) {
-        liveJunctions()
-                .filter(Junction::isInCore)
-                .forEach(junction -> junction.inner()
-                        .forEach(end ->
-                                weightsWhenRevised.put(end, weight(end.atoms, junction == seed && end.isCyclic))));
+        cyclicJunctions()
+                .forEach(junction -> junction.cyclicEnds()
+                        .forEach(end -> weightsWhenRevised.put(end, weight(end.atoms, junction == seed))));
+        beginLap(seed);
+    }
+
+    /** Carries the masks from this link both ways round the ring, if the component is one. */
+    void beginLap(Junction start) {
+        lapCarriesMasks = true;
+        lapEnd = null;
+        ahead.clear();
+        cyclicJunctions()
+                .filter(junction -> junction != start && graph.isRing())
+                .forEach(ahead::add);
+    }
+
+    Stream<Junction> cyclicJunctions() {
+        return liveJunctions()
+                .filter(junction -> junction.cyclicEnds().findAny().isPresent());
     }
 
     boolean hasRevisedCore() {
@@ -165,7 +211,7 @@ final class RevisionSelector {
     }
 
     /** An end without rows empties its whole link, so one end tells. */
-    Stream<Junction> liveJunctions() {
+    private Stream<Junction> liveJunctions() {
         return graph.junctions.stream()
                 .filter(junction -> !counts.areEmpty(junction.inner().get(0).atoms));
     }
@@ -174,7 +220,7 @@ final class RevisionSelector {
         double least = due.stream().mapToDouble(Revision::cost).min().orElse(0);
         List<Revision> nearly = due.stream()
                 .filter(revision -> revision.cost() <= Math.max(1.5 * least, CHEAP))
-                .sorted(Comparator.comparingDouble(Revision::cost))
+                .sorted(Comparator.comparingDouble(Revision::cost).thenComparing(Revision.NARROWEST_FIRST))
                 .toList();
         // A costly revision goes alone, since the next then profits by it.
         return least > 10 * CHEAP ? nearly.subList(0, 1) : nearly;
@@ -184,6 +230,16 @@ final class RevisionSelector {
         return weightsWhenRevised.containsKey(ear)
                 ? hasShrunk(ear)
                 : costs.coverage(ear, junction.inner()) < SELECTIVE_COVERAGE;
+    }
+
+    private List<End> shrunkEnds(Junction junction) {
+        return junction.inner().stream().filter(this::hasShrunk).toList();
+    }
+
+    private boolean bringsMasks(End end) {
+        return counts.withoutEmpty(end.atoms).stream()
+                .map(rows -> counts.lightest(rows.atom()))
+                .anyMatch(rows -> rows != null && counts.isMasked(rows));
     }
 
     private boolean hasShrunk(End end) {
