@@ -585,6 +585,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`cluster status --wait` succeeded on a cluster that was not whole](wait-succeeds-when-not-whole.md)
 - [A cluster was called whole just after a machine had left `storage`](whole-before-retired-storage-is-missed.md)
 - [A cluster was called whole between two tries to copy a block](whole-between-two-tries.md)
+- [A whole night took another night's new tuples for the whole result](whole-night-reads-new-tuples.md)
 - [A cluster was called whole while a retired machine had the only copies](whole-while-copies-are-gone.md)
 - [A cluster was whole although a copy was known to be damaged, or had lost a file](whole-with-a-bad-copy.md)
 - [Some values beside a wide decimal are still rounded, and some good queries fail](wide-decimal-still-rounded.md)

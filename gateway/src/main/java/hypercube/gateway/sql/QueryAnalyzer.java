@@ -77,7 +77,9 @@ final class QueryAnalyzer {
         }
         PlanningGuard.requireQuery(parsed);
         try {
-            return ResultBinding.settling(() -> SparkInternals.analyse(session, parsed));
+            Dataset<Row> query = ResultBinding.settling(() -> SparkInternals.analyse(session, parsed));
+            ResultBinding.requireWantedRows(session, query.queryExecution().analyzed());
+            return query;
         } catch (Exception failed) {
             if (failed instanceof AnalysisException missing
                     && "TABLE_OR_VIEW_NOT_FOUND".equals(missing.getCondition())) {

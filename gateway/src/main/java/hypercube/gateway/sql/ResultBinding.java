@@ -53,6 +53,28 @@ final class ResultBinding {
         }
     }
 
+    /**
+     * A night's query gets another night's result of only new tuples if it names that night, or asks for the tuples that are
+     * new since the same version. Passing over that result would silently give an outdated one.
+     */
+    static void requireWantedRows(SparkSession session, LogicalPlan analysed) {
+        for (ResultMark mark : ResultMark.allIn(analysed)) {
+            ResultCall call = Json.read(mark.call(), ResultCall.class);
+            boolean isOtherNights = GatewayNights.of(session)
+                    .filter(night -> !night.hasQuery(call.query()))
+                    .isPresent();
+            if (mark.lacksWantedRows() && call.night() == null && isOtherNights) {
+                throw new CodedException(
+                        ErrorCode.BAD_SQL,
+                        "[BAD_ARGUMENT] The latest result of %s has only the tuples that are new since version %s. Write night => '%s' to read those, or name a night that has the whole result."
+                                .formatted(
+                                        call.query(),
+                                        mark.since().get(),
+                                        KeptResult.allIn(mark.rows()).get(0).night()));
+            }
+        }
+    }
+
     static LogicalPlan planOf(ResultMark mark) {
         return mark.settled(IS_SETTLING.get()).plan();
     }

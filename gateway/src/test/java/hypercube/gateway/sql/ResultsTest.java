@@ -171,14 +171,42 @@ class ResultsTest {
     }
 
     @Test
-    @KnownIssue(name = "whole-night-reads-new-tuples", failsWith = "lacks the old rows")
     void aWholeNightDoesNotTakeTheNewTuplesForAllRows() {
-        session.sql("CREATE TABLE large AS SELECT 1L AS id");
+        session.sql("CREATE TABLE large (id BIGINT)");
+        session.sql("INSERT INTO large VALUES (1)");
         long first = night("monday", Map.of("q", "FROM large")).get("version").asLong();
         session.sql("INSERT INTO large VALUES (2)");
         night("noon", Map.of("q", "SINCE VERSION " + first + " FROM large"));
-        var errors = errorsIn(night("tuesday", Map.of("reader", "FROM results('q')")));
-        assertFalse(errors.isEmpty() && rows("FROM results('reader')").equals("2"), "lacks the old rows");
+        session.sql("CREATE VIEW large_ones AS FROM results('q')");
+        var own = session.newSession();
+        own.sql("FROM results('q')").createOrReplaceTempView("built");
+        String since = "SINCE VERSION %d FROM results('q') JOIN large USING (id)";
+        var queries = Map.of(
+                "new", "FROM results('q', night => 'noon')",
+                "old", "FROM results('q', night => 'monday')",
+                "same", since.formatted(first),
+                "x/changes", "FROM result_changes('q')",
+                "x/earlier", since.formatted(first - 1),
+                "x/frame", "FROM built",
+                "x/later", since.formatted(first + 1),
+                "x/plain", "FROM results('q')",
+                "x/subquery", "SELECT id FROM large WHERE id NOT IN (FROM results('q'))",
+                "x/view", "FROM large_ones");
+        var errors = errorsIn(night(own, "tuesday", queries));
+        assertEquals(
+                "[x/changes, x/earlier, x/frame, x/later, x/plain, x/subquery, x/view]",
+                errors.keySet().toString(),
+                errors.toString());
+        errors.values()
+                .forEach(message -> assertTrue(
+                        message.contains("since version %d. Write night => 'noon'".formatted(first)), message));
+        assertEquals("2", rows("FROM results('new')"));
+        assertEquals("1", rows("FROM results('old')"));
+        assertEquals("2", rows("FROM results('same')"));
+
+        night("wednesday", Map.of("q", "FROM large"));
+        night("thursday", Map.of("reader", "FROM results('q')"));
+        assertEquals("1 2", rows("FROM results('reader')"));
     }
 
     @Test
@@ -231,7 +259,7 @@ class ResultsTest {
         session.sql("INSERT INTO payer VALUES (1), (2)");
         var queries = new TreeMap<>(Map.of(
                 "today", "FROM payer",
-                "joined", "FROM payer JOIN results('known') USING (id)",
+                "joined", "FROM payer JOIN results('known', night => 'noon') USING (id)",
                 "x/anti", "FROM results('today') ANTI JOIN results('known') USING (id)",
                 "x/chained", "SELECT id FROM results('today') WHERE id NOT IN (FROM results('known'))",
                 "x/unknown", "SELECT id FROM payer WHERE id NOT IN (FROM results('known'))"));

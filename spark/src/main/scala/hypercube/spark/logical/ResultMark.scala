@@ -3,6 +3,7 @@ package hypercube.spark.logical
 import java.util.Optional
 import java.util.function.{Function => JavaFunction}
 
+import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import org.apache.spark.sql.catalyst.AliasIdentifier
@@ -18,7 +19,7 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
  * @param since present if each row stands for tuples that are new after this version
  * @param partial the places of the columns that hold aggregates over only those tuples
  * @param isSettled whether the query has begun to run, and so keeps these rows
- * @param isUnderSince whether `since` has rewritten the query for the age of these rows, so that no others can stand in
+ * @param readSince the version of the `since` that has rewritten the query for the age of these rows
  */
 final case class ResultMark(
     rows: LogicalPlan,
@@ -27,12 +28,18 @@ final case class ResultMark(
     since: Option[Long],
     partial: Seq[Int],
     isSettled: Boolean,
-    isUnderSince: Boolean) {
+    readSince: Option[Long]) {
 
   def plan: LogicalPlan = {
-    val fields = (Seq[Any](call, version, since.getOrElse(""), isSettled, isUnderSince) ++ partial).map(_.toString)
-    SubqueryAlias(AliasIdentifier(ResultMark.Name, fields), rows)
+    val fields = Seq[Any](call, version, since.getOrElse(""), isSettled, readSince.getOrElse("")) ++ partial
+    SubqueryAlias(AliasIdentifier(ResultMark.Name, fields.map(_.toString)), rows)
   }
+
+  /** If so, no other rows can stand in for these. */
+  def isUnderSince: Boolean = readSince.isDefined
+
+  /** Whether these are only new tuples, and the query has not asked for those that are new since the same version. */
+  def lacksWantedRows: Boolean = since.isDefined && since != readSince
 
   def settled(value: Boolean): ResultMark = copy(isSettled = value)
 
@@ -43,6 +50,12 @@ object ResultMark {
   private val Name = "__stored_result"
   private val IsAsked = TreeNodeTag[Unit]("hypercube.results_asked")
 
+  private val markAt: PartialFunction[LogicalPlan, ResultMark] = {
+    case SubqueryAlias(AliasIdentifier(Name, Seq(call, version, since, settled, readSince, places @ _*)), rows) =>
+      val partial = places.map(_.toInt)
+      ResultMark(rows, call, version.toLong, since.toLongOption, partial, settled.toBoolean, readSince.toLongOption)
+  }
+
   def of(
       rows: LogicalPlan,
       call: String,
@@ -52,17 +65,14 @@ object ResultMark {
     val partial = rows.output.zipWithIndex.collect {
       case (column, place) if partialColumns.contains(column.name) => place
     }
-    ResultMark(rows, call, version, since.toScala.map(_.longValue), partial, isSettled = false, isUnderSince = false)
+    ResultMark(rows, call, version, since.toScala.map(_.longValue), partial, isSettled = false, readSince = None)
   }
 
   /** Replaces each mark, also in subqueries. */
   def replaced(plan: LogicalPlan, change: JavaFunction[ResultMark, LogicalPlan]): LogicalPlan =
-    plan.transformUpWithSubqueries {
-      case SubqueryAlias(AliasIdentifier(Name, Seq(call, version, since, settled, underSince, places @ _*)), rows) =>
-        val partial = places.map(_.toInt)
-        change(
-          ResultMark(rows, call, version.toLong, since.toLongOption, partial, settled.toBoolean, underSince.toBoolean))
-    }
+    plan.transformUpWithSubqueries(markAt.andThen(change(_)))
+
+  def allIn(plan: LogicalPlan): java.util.List[ResultMark] = plan.collectWithSubqueries(markAt).asJava
 
   /** For a resolution rule. Replaces, once, the marks in each view of a DataFrame that this analysis has looked up. */
   def inNewViews(plan: LogicalPlan, change: JavaFunction[ResultMark, LogicalPlan]): LogicalPlan =

@@ -40,7 +40,7 @@ private object ResultsByAge {
         s"it reads a stored result of version ${result.version}, which may have both old and new rows. " +
           s"Put since(TABLE(...), $version) around the tables whose new rows you mean")
     KnownRows(
-      result.copy(isUnderSince = true).plan,
+      result.copy(readSince = Some(version)).plan,
       areNew,
       result.since.isDefined,
       if (areNew) result.partial else Nil)
