@@ -168,6 +168,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [EXPLAIN ANALYZE with a parameter was a syntax error](explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](explain-carries-out-statement.md)
 - [`explain` left out the blocks that run as probes](explain-omits-probed-blocks.md)
+- [On a site's own Spark, EXPLAIN carried out an EXECUTE IMMEDIATE](explain-runs-execute-immediate.md)
 - [A failed overwrite of a static partition lost its previous rows](failed-overwrite-loses-partition.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](failed-pass-fetches-again.md)
 - [After a failover, a half-written copy was never replaced](failover-forgets-a-copy.md)

@@ -18,4 +18,4 @@ in an analysis request. It also refuses an analysis request that would change th
 `aComputedNameDoesNotPassACommandOffAsAQuery`, and `test_planning.py` with the stock client.
 
 **Cost.** Our drivers no longer explain commands, even harmless ones. On a user's own Spark, `EXPLAIN EXECUTE IMMEDIATE` is left to Spark,
-which runs the statement once. A second reader saw Spark do so without the extension too.
+which runs the statement once. A second reader saw Spark do so without the extension too. [A later fix](explain-runs-execute-immediate.md) refuses it.

@@ -1,8 +1,11 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.spark.query.QueryStats;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,6 +59,38 @@ class ExplainTest {
 
         assertTrue(plan.startsWith("== Physical Plan =="), plan);
         assertTrue(Files.exists(kept));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXECUTE IMMEDIATE \"%s\"",
+                "FORMATTED EXECUTE IMMEDIATE concat(\"%s\", ' + ?') USING 1",
+                "EXECUTE IMMEDIATE \"%s + :more\" USING 1 AS more",
+                "EXECUTE IMMEDIATE 'EXECUTE IMMEDIATE \"%s\"'"
+            })
+    void norIsOneThatIsGivenAsText(String statement, @TempDir Path folder) throws IOException {
+        Path kept = Files.createFile(folder.resolve("kept"));
+        String write = "INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 1".formatted(folder);
+        String text = statement.contains("'EXECUTE") ? write.replace("'", "\\'") : write;
+
+        var refusal = assertThrows(CodedException.class, () -> {
+            try {
+                spark.sql("EXPLAIN " + statement.formatted(text));
+            } finally {
+                assertTrue(Files.exists(kept), "the folder was overwritten");
+            }
+        });
+
+        assertEquals(ErrorCode.BAD_SQL, refusal.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'FROM range(3)'", "'SELECT id FROM range(3) WHERE id > ?' USING 1"})
+    void aQueryThatIsGivenAsTextIsExplained(String query) {
+        String plan = spark.sql("EXPLAIN EXECUTE IMMEDIATE " + query).first().getString(0);
+
+        assertTrue(plan.contains("Range (0, 3"), plan);
     }
 
     /** Spark gives each of these blocks a stage of its own, and the subquery's comes first. */

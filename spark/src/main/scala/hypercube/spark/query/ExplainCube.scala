@@ -3,7 +3,9 @@ package hypercube.spark.query
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
+import scala.util.Try
 
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.report.{JoinEstimate, QueryEstimate}
 import hypercube.spark.Hypercube
 import hypercube.spark.exec.BroadcastExecution
@@ -28,7 +30,8 @@ import hypercube.spark.planner.rules.RecogniseMultiJoins
 import hypercube.spark.runtime.{HypercubeConf, HypercubeSettings}
 import hypercube.spark.runtime.codegen.InputEvaluationException
 import hypercube.spark.runtime.scope.QueryScopes
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
+import org.apache.spark.sql.catalyst.expressions.{Attribute, StringLiteral}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
@@ -40,6 +43,7 @@ private[spark] final case class ExplainCube(explain: ExplainCommand) extends Lea
   override def output: Seq[Attribute] = explain.output
 
   override def run(session: SparkSession): Seq[Row] = QueryStatsRegistry.aside(session) {
+    requireNothingToCarryOut(session)
     val spark = explain.run(session)
     val planned = !spark.head.getString(0).startsWith("Error occurred") && StatementKind.isQuery(explain.logicalPlan)
     val engine = session.asInstanceOf[classic.SparkSession]
@@ -48,6 +52,17 @@ private[spark] final case class ExplainCube(explain: ExplainCommand) extends Lea
       .filter(estimate =>
         !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && !estimate.isBound) || !estimate.scans.isEmpty)
       .fold(spark)(estimate => Seq(Row(s"== Hypercube ==\n${estimate.text}\n${spark.head.getString(0)}")))
+  }
+
+  /** Spark runs the text of an EXECUTE IMMEDIATE as it analyses it, which is harmless only for a query. */
+  private def requireNothingToCarryOut(session: SparkSession): Unit = explain.logicalPlan.foreach {
+    case UnresolvedExecuteImmediate(StringLiteral(text), _, _)
+        if Try(session.sessionState.sqlParser.parsePlan(text)).toOption.exists(StatementKind.isQuery) =>
+    case _: UnresolvedExecuteImmediate =>
+      throw new CodedException(
+        ErrorCode.BAD_SQL,
+        "Spark would carry out this EXECUTE IMMEDIATE to explain it. Put EXPLAIN before the statement itself.")
+    case _ =>
   }
 }
 
