@@ -139,6 +139,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Each dbt run replaced an incremental model if its schema named the catalog](dbt-incremental-loses-its-history.md)
 - [dbt-spark altered seeds, dropped a model before a refresh, and turned ANSI mode off](dbt-spark-alters-and-drops.md)
 - [A gateway that died in a backup left its copy for ever](dead-backup-leaves-its-copy.md)
+- [A load saved the dead files of an Iceberg table that lay apart from its log](dead-files-apart-from-log.md)
 - [A query whose retry budget was spent started tasks for ever](declined-tasks-spin.md)
 - [An analyst's DELETEs could use up the store's reserve](deletes-use-up-the-reserve.md)
 - [A night kept the result of another version of a Delta table](delta-version-not-compared.md)

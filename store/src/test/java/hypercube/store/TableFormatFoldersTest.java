@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.iceberg.spark.SparkCatalog;
+import org.apache.parquet.format.KeyValue;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +95,49 @@ class TableFormatFoldersTest {
         Files.createDirectory(table.resolve("_delta_log"));
         assertFails(UNSUPPORTED_INPUT, "CREATE TABLE", () -> it.replace("t=" + table));
         assertEquals(List.of(), it.numbers());
+    }
+
+    @Test
+    void soAreAnIcebergTablesFilesThatLieApartFromItsLog() {
+        Fixture it = Fixture.in(folder);
+        String files = folder.resolve("apart").toString();
+        var lake = Fixture.SPARK.newSession();
+        lake.conf().set("spark.sql.catalog.lake", SparkCatalog.class.getName());
+        lake.conf().set("spark.sql.catalog.lake.type", "hadoop");
+        lake.conf()
+                .set("spark.sql.catalog.lake.warehouse", folder.resolve("lake").toString());
+        lake.sql(
+                "CREATE TABLE lake.bank.t TBLPROPERTIES ('write.data.path' = '%s') AS SELECT 1 AS id".formatted(files));
+        lake.sql("INSERT OVERWRITE lake.bank.t SELECT 2");
+        assertEquals(2, lake.read().parquet(files).count(), "a dead file lies beside the live one");
+
+        assertFails(UNSUPPORTED_INPUT, "a file of an Iceberg table", () -> it.replace("t=" + files));
+        assertEquals(List.of(), it.numbers());
+
+        Path export = folder.resolve("export");
+        lake.table("lake.bank.t").write().parquet(export.toString());
+        it.replace("t=" + export);
+        assertEquals(List.of("[2]"), it.rows("FROM t"));
+    }
+
+    /** pyarrow keeps a file's notes when a program reads it and writes its rows anew. */
+    @Test
+    void aFileThatHasOnlyInheritedIcebergsNoteIsLoaded() throws IOException {
+        Fixture it = Fixture.in(folder);
+        Path file = folder.resolve("copy.parquet");
+        try (Stream<Path> written = Files.list(it.parquet("SELECT 1 AS id"))) {
+            Files.copy(
+                    written.filter(part -> part.toString().endsWith(".parquet"))
+                            .findAny()
+                            .orElseThrow(),
+                    file);
+        }
+        FooterEditor.editFooter(
+                file,
+                footer -> footer.setCreated_by("parquet-cpp-arrow version 21.0.0")
+                        .addToKey_value_metadata(new KeyValue("iceberg.schema").setValue("{}")));
+        it.replace("t=" + file);
+        assertEquals(List.of("[1]"), it.rows("FROM t"));
     }
 
     private FileListing list(String path) {

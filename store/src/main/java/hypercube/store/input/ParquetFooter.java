@@ -77,6 +77,7 @@ record ParquetFooter(
     private static ParquetFooter of(
             FileStatus file, ParquetMetadata footer, SeekableInputStream in, ParquetToSparkSchemaConverter converter)
             throws IOException {
+        TableFormatLogs.requireNoSignIn(file.getPath(), footer.getFileMetaData());
         MessageType stored = footer.getFileMetaData().getSchema();
         List<ColumnChunkMetaData> chunks = footer.getBlocks().stream()
                 .flatMap(rowGroup -> rowGroup.getColumns().stream())

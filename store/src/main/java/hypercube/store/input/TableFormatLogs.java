@@ -14,6 +14,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 
 /**
  * Refuses the files of a table whose log says which of them, and which of their rows, still count. Beside those lie files
@@ -53,10 +54,22 @@ final class TableFormatLogs {
         ParallelIo.forEach(List.copyOf(fileByFolder.keySet()), listing.readsAtOnce(), folder -> {
             for (Format format : Format.values()) {
                 if (hasLog(listing, folder, format)) {
-                    throw refusal(fileByFolder.get(folder), folder, format);
+                    throw refusal("%s lies in %s, and only its log %s"
+                            .formatted(fileByFolder.get(folder), format.description, new Path(folder, format.folder)));
                 }
             }
         });
+    }
+
+    /**
+     * Iceberg may keep a table's files apart from its log, but its writer notes the schema in each. pyarrow copies that note
+     * into a file that is written from those rows, which belongs to no table.
+     */
+    static void requireNoSignIn(Path file, FileMetaData footer) {
+        if (footer.getKeyValueMetaData().containsKey("iceberg.schema")
+                && String.valueOf(footer.getCreatedBy()).startsWith("parquet-mr")) {
+            throw refusal("%s is a file of %s, and only its log".formatted(file, Format.ICEBERG.description));
+        }
     }
 
     private static void addFoldersAbove(Path file, Map<Path, Path> fileByFolder) {
@@ -86,12 +99,11 @@ final class TableFormatLogs {
         }
     }
 
-    private static CodedException refusal(Path file, Path folder, Format format) {
+    private static CodedException refusal(String theLog) {
         return new CodedException(
                 ErrorCode.UNSUPPORTED_INPUT,
-                ("%s lies in %s, and only its log %s says which files and rows still count. Read the table with its own"
-                                + " reader, and save that with CREATE TABLE ... AS SELECT or write it to a plain folder;"
-                                + " see docs/reference/inputs.md.")
-                        .formatted(file, format.description, new Path(folder, format.folder)));
+                theLog
+                        + " says which files and rows still count. Read the table with its own reader, and save that with"
+                        + " CREATE TABLE ... AS SELECT or write it to a plain folder; see docs/reference/inputs.md.");
     }
 }
