@@ -50,6 +50,25 @@ class MagnifyTest {
         assertTrue(withNodes.report().shuffledRows() > 2000);
     }
 
+    @Test
+    void anUnfilteredRingOfBusyNodesGetsItsGridWithoutAPass() {
+        var spark = session(TO_FULL_SIZE);
+        String ring = """
+                SELECT count(*) FROM %1$s a JOIN %1$s b ON b.src = a.dst JOIN %1$s c ON c.src = b.dst AND c.dst = a.src""";
+        String links = "SELECT pmod(hash(id), 2000) AS src, %d + pmod(hash(id, 1), 2000) AS dst FROM range(%d)";
+        Snapshots.define(spark, "busy", links.formatted(0, LINKS));
+        Snapshots.define(spark, "one_way", links.formatted(1500, LINKS));
+
+        var busy = Outcome.inABatch(spark, ring.formatted("busy"));
+        busy.assertAnswer(Outcome.pairwise(spark, ring.formatted("busy"))).assertOneRound();
+        String plan = busy.report().estimate().text();
+        assertTrue(plan.contains("semi-joins would leave about 180,000 of 180,000 rows"), plan);
+
+        var oneWay = Outcome.inABatch(spark, ring.formatted("one_way"));
+        oneWay.assertAnswer(Outcome.pairwise(spark, ring.formatted("one_way")));
+        assertEquals(1, oneWay.reducedBlocks());
+    }
+
     private static SparkSession session(double factor) {
         var spark = LocalSpark.session(Map.of("spark.hypercube.magnify", factor));
         Snapshots.define(spark, "links", """

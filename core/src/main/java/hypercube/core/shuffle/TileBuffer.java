@@ -50,12 +50,22 @@ public final class TileBuffer implements AutoCloseable {
 
     public TileBuffer(
             FetchManifest manifest, List<TileSchema> schema, MemoryBudget memory, Supplier<Path> scratchFile) {
+        this(manifest, schema, memory, scratchFile, false);
+    }
+
+    /** @param staysOnDisk whether the packed tiles are to leave the memory to others, even if they would fit */
+    public TileBuffer(
+            FetchManifest manifest,
+            List<TileSchema> schema,
+            MemoryBudget memory,
+            Supplier<Path> scratchFile,
+            boolean staysOnDisk) {
         this.manifest = manifest;
         this.schema = schema;
         this.memory = memory;
         this.scratchFile = scratchFile;
         this.indexes = new IndexCache(memory);
-        boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
+        boolean fits = !staysOnDisk && memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
         if (fits) {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
             packedBytes = manifest.bytes();

@@ -25,6 +25,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  * @param mappedBytes of all the tiles
  * @param breakableRows the most rows of one mapper's outputs that a cell may be fetching from at once
  * @param cellBytes the most memory that one cell may hold
+ * @param keepsTilesOnDisk whether only a cell's indexes take memory
  * @param cores how many tasks an executor can run at once
  * @param aloneFor how long a task runs before idle cores join for it
  * @param isReadAsRdd whether a program has the output, and so may read each partition many times
@@ -41,6 +42,7 @@ final case class JoinTaskDescriptor(
     mappedBytes: Long,
     breakableRows: Long,
     cellBytes: Long,
+    keepsTilesOnDisk: Boolean,
     batchRows: Int,
     cores: Int,
     aloneFor: FiniteDuration,
@@ -124,7 +126,8 @@ final class JoinTask private (
         manifest,
         descriptor.schemas,
         runtime.memory.capped(descriptor.cellBytes),
-        () => runtime.storage.scratchFile())
+        () => runtime.storage.scratchFile(),
+        descriptor.keepsTilesOnDisk)
     val breakable = new BreakableFetchLimit(descriptor.breakableRows, round.server)
     new TileFetcher(
       buffer,

@@ -215,6 +215,7 @@ private[spark] final class MultiwayJoinExecution(
       ready.mapped.bytes,
       ready.breakableRows,
       conf.cellBytes.getOrElse(Long.MaxValue),
+      room.keepsTilesOnDisk(ready.plan),
       conf.blockRows,
       room.capacity.cores,
       if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor,

@@ -101,6 +101,13 @@ private[grid] final class Room(runtime: DriverRuntime, conf: HypercubeConf, exec
     executors.map(_ -> (tiles.values.sum * plan.copies * onDisk / cells / executors.size).toLong).toMap
   }
 
+  /**
+   * A batch's largest cells are held to their share for minutes, and the other queries' cells must not wait that long for
+   * memory. On a cluster their tiles end on the disk in any case, and the round has been granted the space.
+   */
+  def keepsTilesOnDisk(plan: GridPlan): Boolean =
+    conf.isInBatch && plan.isRegionByRegion && runtime.cluster.canLoseExecutors
+
   private def worthwhileTasks(plan: GridPlan, capacity: ClusterCapacity): Int =
     math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
 
