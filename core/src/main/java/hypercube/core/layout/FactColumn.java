@@ -2,14 +2,21 @@ package hypercube.core.layout;
 
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.WordColumn;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One more column of a table, which a member has for its own shards in every copy. Only reductions read it. */
+/** One more column of a table, which a member has in every copy of the shards that it may hold. Only reductions read it. */
 public final class FactColumn {
     /** A deterministic value of a row, which fits a word. */
     public interface Definition extends Serializable {
@@ -42,32 +49,67 @@ public final class FactColumn {
     private final int table;
     private final int column;
 
-    /** By copy and place. */
-    private final PackedColumn[][] values;
+    /** By the shard's number, in ascending order, and by copy. */
+    private final Map<Integer, PackedColumn[]> own;
+
+    /** Likewise, for the shards whose deputy this member is. */
+    private final Map<Integer, PackedColumn[]> spares = new ConcurrentHashMap<>();
+
+    private final LayoutStorage storage;
+
+    private record Shipment(int shard, PackedColumn[] copies) implements Serializable {}
 
     /**
      * @param values by copy and place
      * @param storage the layout's own, with which it is freed
      */
-    public FactColumn(Definition definition, PackedColumn[][] values, LayoutStorage storage) {
+    public FactColumn(Definition definition, PackedColumn[][] values, LocalLayout layout, LayoutStorage storage) {
         this.table = definition.table();
         this.column = definition.column();
-        this.values = values;
-        storage.use(() -> parts().forEach(part -> storage.keep(part.arrays().toList())));
+        this.storage = storage;
+        this.own = new TreeMap<>();
+        for (int place = 0; place < layout.places(); place++) {
+            own.put(layout.shardAt(place), kept(copiesAt(values, place)));
+        }
     }
 
+    /** One place's values for {@link #addSpare}. They must not have been given to a column yet, which may move them to files. */
+    public static byte[] shipment(PackedColumn[][] values, int place, int shard) {
+        var out = new ByteArrayOutputStream();
+        try {
+            ShardShipment.write(new Shipment(shard, copiesAt(values, place)), out);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return out.toByteArray();
+    }
+
+    public void addSpare(byte[] shipment) {
+        try {
+            Shipment arrived = ShardShipment.read(new ByteArrayInputStream(shipment), Shipment.class);
+            spares.put(arrived.shard, kept(arrived.copies));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Of this member's own shards, like the next. */
     public ColumnExtremes extremes() {
-        return Stream.of(values[0]).map(PackedColumn::extremes).reduce(ColumnExtremes.NONE, ColumnExtremes::and);
+        return own.values().stream()
+                .map(copies -> copies[0].extremes())
+                .reduce(ColumnExtremes.NONE, ColumnExtremes::and);
     }
 
     public long bytes() {
-        return parts().flatMap(PackedColumn::arrays)
+        return own.values().stream()
+                .flatMap(Arrays::stream)
+                .flatMap(PackedColumn::arrays)
                 .mapToLong(StoredBytes::length)
                 .sum();
     }
 
     /** The same shard with this column, if it is of its table. The numbers of facts that it lacks have no column. */
-    public KeyedShard addedTo(KeyedShard shard, int ofTable, int copy, int place) {
+    public KeyedShard addedTo(KeyedShard shard, int ofTable, int copy, int number) {
         if (ofTable != table) {
             return shard;
         }
@@ -75,11 +117,17 @@ public final class FactColumn {
         while (columns.size() <= column) {
             columns.add(null);
         }
-        columns.set(column, values[copy][place]);
+        columns.set(column, (own.containsKey(number) ? own : spares).get(number)[copy]);
         return new KeyedShard(shard.size(), columns, shard.groups(), shard.twins(), shard.lags());
     }
 
-    private Stream<PackedColumn> parts() {
-        return Stream.of(values).flatMap(Arrays::stream);
+    private PackedColumn[] kept(PackedColumn[] copies) {
+        storage.use(() ->
+                Stream.of(copies).forEach(part -> storage.keep(part.arrays().toList())));
+        return copies;
+    }
+
+    private static PackedColumn[] copiesAt(PackedColumn[][] values, int place) {
+        return Stream.of(values).map(copy -> copy[place]).toArray(PackedColumn[]::new);
     }
 }

@@ -8,11 +8,14 @@ import hypercube.core.tile.WordHash;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The shards that one member of a layout holds. */
+/** The shards that one member of a layout holds: its own, which have places, and its spare copies of others'. */
 public final class LocalLayout {
     private static final int SAMPLED_STRING_BYTES = 16 << 20;
 
@@ -26,6 +29,12 @@ public final class LocalLayout {
 
     /** Likewise, where the shards of the layout's own tables are kept. */
     private final LayoutStorage[][][] parts;
+
+    /** By the shard's number. */
+    private final Map<Integer, Held> spares;
+
+    /** One shard, by table and copy. */
+    private record Held(KeyedShard[][] copies, LayoutStorage[][] parts) {}
 
     /** The rows of a shard in all tables and copies, and a checksum that tells whether it has come out the same again. */
     public record ShardDigest(int shard, long rows, long checksum) implements Serializable {}
@@ -69,6 +78,18 @@ public final class LocalLayout {
             List<LayoutStorage> storages,
             KeyedShard[][][] shards,
             LayoutStorage[][][] parts) {
+        this(spec, assignment, member, storages, shards, parts, new ConcurrentHashMap<>());
+    }
+
+    private LocalLayout(
+            LayoutSpec spec,
+            ShardAssignment assignment,
+            int member,
+            List<LayoutStorage> storages,
+            KeyedShard[][][] shards,
+            LayoutStorage[][][] parts,
+            Map<Integer, Held> spares) {
+        this.spares = spares;
         this.parts = parts;
         this.spec = spec;
         this.assignment = assignment;
@@ -77,12 +98,47 @@ public final class LocalLayout {
         this.shards = shards;
     }
 
-    /** With the tables of another layout of the same shards and members, which are numbered on from this one's. */
+    /** With the tables of another layout under the same assignment, which are numbered on from this one's. It has no spares. */
     public LocalLayout and(LocalLayout more) {
+        if (more.places() != places()
+                || IntStream.range(0, places()).anyMatch(place -> more.shardAt(place) != shardAt(place))) {
+            throw new IllegalArgumentException("The tables are not in the same places");
+        }
         var tables = Stream.concat(spec.tables().stream(), more.spec.tables().stream());
         var all = Stream.concat(Stream.of(shards), Stream.of(more.shards)).toArray(KeyedShard[][][]::new);
         var both = Stream.concat(storages.stream(), more.storages.stream()).toList();
         return new LocalLayout(spec.withTables(tables.toList()), assignment, member, both, all, parts);
+    }
+
+    /** As if its own shards were those that another assignment gives this member. It must have them all, perhaps as spares. */
+    public LocalLayout placedAs(ShardAssignment other) {
+        List<Held> own = IntStream.range(0, other.count(member))
+                .mapToObj(place -> held(other.shard(member, place)))
+                .toList();
+        var placed = new KeyedShard[shards.length][][];
+        var kept = new LayoutStorage[shards.length][][];
+        for (int table = 0; table < shards.length; table++) {
+            placed[table] = new KeyedShard[shards[table].length][own.size()];
+            kept[table] = new LayoutStorage[shards[table].length][own.size()];
+            for (int copy = 0; copy < shards[table].length; copy++) {
+                for (int place = 0; place < own.size(); place++) {
+                    placed[table][copy][place] = own.get(place).copies[table][copy];
+                    kept[table][copy][place] = own.get(place).parts[table][copy];
+                }
+            }
+        }
+        return new LocalLayout(spec, other, member, storages, placed, kept);
+    }
+
+    /** Keeps a shard that another layout of the same tables has on this member, for as long as its own storage. */
+    public void keepSpare(int shard, LocalLayout from) {
+        spares.computeIfAbsent(
+                shard,
+                any -> from.reading(() -> {
+                    Held theirs = from.held(shard);
+                    Stream.of(theirs.parts).flatMap(Arrays::stream).forEach(storages.get(0)::share);
+                    return theirs;
+                }));
     }
 
     public LayoutSpec spec() {
@@ -115,6 +171,19 @@ public final class LocalLayout {
     /** Its columns and indexes may be read only within {@link #reading}. */
     public KeyedShard shard(int table, int copy, int place) {
         return shards[table][copy][place];
+    }
+
+    /** The same by the shard's number, whether it is this member's own or a spare. */
+    public KeyedShard numbered(int table, int copy, int shard) {
+        return holds(shard) ? shards[table][copy][assignment.place(shard)] : held(shard).copies[table][copy];
+    }
+
+    /** As {@link #shards}, with the spares. */
+    public Stream<KeyedShard> heldShards() {
+        return Stream.concat(
+                shards(),
+                spares.values().stream()
+                        .flatMap(spare -> Stream.of(spare.copies).flatMap(Arrays::stream)));
     }
 
     /** Those of every table, copy and place. */
@@ -150,6 +219,20 @@ public final class LocalLayout {
                         .mapToLong(copy -> copy[place].checksum())
                         .reduce(shardAt(place), (before, next) -> WordHash.route(before + next)))
                 .sum();
+    }
+
+    private Held held(int shard) {
+        if (!holds(shard)) {
+            return Objects.requireNonNull(spares.get(shard), () -> "Shard %d has no spare here".formatted(shard));
+        }
+        int place = assignment.place(shard);
+        return new Held(
+                Stream.of(shards)
+                        .map(table -> Stream.of(table).map(copy -> copy[place]).toArray(KeyedShard[]::new))
+                        .toArray(KeyedShard[][]::new),
+                Stream.of(parts)
+                        .map(table -> Stream.of(table).map(copy -> copy[place]).toArray(LayoutStorage[]::new))
+                        .toArray(LayoutStorage[][]::new));
     }
 
     boolean holds(int shard) {

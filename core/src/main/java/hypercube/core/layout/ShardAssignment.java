@@ -1,10 +1,8 @@
 package hypercube.core.layout;
 
-import hypercube.core.tile.WordHash;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
@@ -33,7 +31,7 @@ public final class ShardAssignment implements Serializable {
         this(IntStream.range(0, shards).map(shard -> shard % members).toArray(), members);
     }
 
-    private ShardAssignment(int[] owners, int members) {
+    ShardAssignment(int[] owners, int members) {
         this.owners = owners;
         int[] counts = new int[members];
         places = new int[owners.length];
@@ -74,6 +72,13 @@ public final class ShardAssignment implements Serializable {
         return new ShardAssignment(owners, speeds.length);
     }
 
+    /** Leaves every shard where it is, unless one has no holder or a member has none. It is then {@link #balanced}. */
+    public static ShardAssignment leaving(int[] holders, double[] speeds) {
+        boolean isWhole = IntStream.of(holders).noneMatch(member -> member == NOBODY)
+                && IntStream.of(holders).distinct().count() == speeds.length;
+        return isWhole ? new ShardAssignment(holders.clone(), speeds.length) : balanced(holders, speeds);
+    }
+
     /** Whether other counts would end a pass much sooner, or give much more to a member that is fast again. */
     public boolean isUnbalanced(double[] speeds) {
         var best = balanced(owners, speeds);
@@ -104,34 +109,6 @@ public final class ShardAssignment implements Serializable {
 
     public int count(int member) {
         return shardsOf[member].length;
-    }
-
-    /**
-     * By shard, a member other than its owner, in another rack or on another host if there is one, or else {@link #NOBODY}. It is chosen by
-     * rendezvous hashing, so one member's shards have many deputies, and few change when a member comes or goes.
-     *
-     * @param names by member, and the same for an executor in every generation
-     * @param hosts by member, its rack, or else its host
-     */
-    public int[] deputies(List<String> names, List<String> hosts) {
-        long[] seeds = names.stream()
-                .mapToLong(name -> WordHash.index(name.hashCode()))
-                .toArray();
-        int[] machines = hosts.stream().mapToInt(hosts::indexOf).toArray();
-        int[] deputies = new int[owners.length];
-        for (int shard = 0; shard < owners.length; shard++) {
-            deputies[shard] = NOBODY;
-            long best = -1;
-            for (int member = 0; member < seeds.length; member++) {
-                long elsewhere = machines[member] == machines[owners[shard]] ? 0 : 1L << 62;
-                long rank = elsewhere | WordHash.route(seeds[member] + shard) >>> 2;
-                if (member != owners[shard] && rank > best) {
-                    best = rank;
-                    deputies[shard] = member;
-                }
-            }
-        }
-        return deputies;
     }
 
     private double longestPass(double[] speeds) {

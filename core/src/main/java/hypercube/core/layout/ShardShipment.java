@@ -8,6 +8,7 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -43,7 +44,7 @@ final class ShardShipment {
         }
     }
 
-    static void write(KeyedShard shard, OutputStream out) throws IOException {
+    static void write(Serializable shard, OutputStream out) throws IOException {
         var objects = new ObjectOutputStream(out);
         objects.writeObject(shard);
         objects.flush();
@@ -58,10 +59,15 @@ final class ShardShipment {
     }
 
     static KeyedShard read(InputStream in) throws IOException {
+        return read(in, KeyedShard.class);
+    }
+
+    /** A shard, or some columns of one. */
+    static <T> T read(InputStream in, Class<T> type) throws IOException {
         var objects = new ObjectInputStream(in);
         objects.setObjectInputFilter(CLASSES);
         try {
-            return (KeyedShard) objects.readObject();
+            return type.cast(objects.readObject());
         } catch (ClassNotFoundException | ClassCastException other) {
             throw new IOException("It is no shard", other);
         }

@@ -6,9 +6,9 @@ import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PeerExchange.Step;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.ShardAssignment;
+import hypercube.core.layout.ShardHolders;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,29 +16,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * The survivors of covering queries that one member keeps: those of its own shards, and a backup of those for which it is
- * the deputy. A later generation of the layout takes them over, so the loss of one machine costs no covering query.
+ * The survivors of covering queries that one member keeps: those of the shards whose owner or deputy it is, so that
+ * either can start a reduction from them. A later generation of the layout takes them over, so the loss of one machine costs no covering query.
  */
 public final class CoverStore {
     private static final int BACKUP_STEP = Integer.MAX_VALUE - 1;
 
-    private final ShardAssignment assignment;
-    private final int[] deputies;
+    private final ShardHolders holders;
     private final PeerExchange exchange;
 
     /** By reduction and shard. */
     private final Map<Long, Map<Integer, Map<AtomCopy, byte[]>>> covers = new ConcurrentHashMap<>();
 
-    /** @param deputies as {@link ShardAssignment#deputies} gives them */
-    public CoverStore(ShardAssignment assignment, int[] deputies, PeerExchange exchange) {
-        this.assignment = assignment;
-        this.deputies = deputies;
+    public CoverStore(ShardHolders holders, PeerExchange exchange) {
+        this.holders = holders;
         this.exchange = exchange;
     }
 
     /**
      * Takes over from an earlier generation. Every member must be told to do this. Gives the reductions that every shard's
-     * owner now has, and forgets the others.
+     * holders now have, and forgets the others.
      *
      * @param earlier this executor's store in that generation, if it had one
      * @param sources by shard, a member that was its owner or its deputy then, or {@link ShardAssignment#NOBODY}
@@ -70,33 +67,33 @@ public final class CoverStore {
     }
 
     /**
-     * Keeps a reduction's survivors, and sends them to the deputies. Every member must do this, on a thread that may wait.
+     * Keeps a reduction's survivors, and sends each shard's to its other holder. Every member must do this, on a thread that may wait.
      * Gives the bytes that all of them have sent.
      *
-     * @param survivors by place
+     * @param survivors by shard
      */
-    CompletableFuture<Long> keep(long reduction, List<Map<AtomCopy, byte[]>> survivors) {
-        Map<Integer, Map<AtomCopy, byte[]>> shards = new ConcurrentHashMap<>();
-        covers.put(reduction, shards);
+    CompletableFuture<Long> keep(long reduction, Map<Integer, Map<AtomCopy, byte[]>> survivors) {
+        covers.put(reduction, new ConcurrentHashMap<>(survivors));
         var step = new Step(reduction, BACKUP_STEP);
         exchange.divert(step, this::take);
         long bytes = 0;
-        for (int place = 0; place < survivors.size(); place++) {
-            int shard = assignment.shard(exchange.self(), place);
-            shards.put(shard, survivors.get(place));
-            if (deputies[shard] != ShardAssignment.NOBODY) {
-                byte[] part = encode(reduction, shard, survivors.get(place));
-                exchange.post(deputies[shard], step, part);
+        for (int shard : survivors.keySet()) {
+            int other = holders.otherHolder(shard, exchange.self());
+            if (other != ShardAssignment.NOBODY) {
+                byte[] part = encode(reduction, shard, survivors.get(shard));
+                exchange.post(other, step, part);
                 bytes += part.length;
             }
         }
         return exchange.addUp(step, new long[] {bytes}).thenApply(sums -> sums[0]);
     }
 
-    /** In one of this member's own shards. */
-    Optional<Map<AtomCopy, byte[]>> survivors(long reduction, int place) {
-        return Optional.ofNullable(covers.get(reduction))
-                .map(shards -> shards.get(assignment.shard(exchange.self(), place)));
+    ShardHolders holders() {
+        return holders;
+    }
+
+    Optional<Map<AtomCopy, byte[]>> survivors(long reduction, int shard) {
+        return Optional.ofNullable(covers.get(reduction)).map(shards -> shards.get(shard));
     }
 
     void release(long reduction) {
@@ -106,7 +103,7 @@ public final class CoverStore {
     private void keepOrAskFor(long reduction, Map<Integer, Map<AtomCopy, byte[]>> before, int[] sources, Step step) {
         int self = exchange.self();
         for (int shard = 0; shard < sources.length; shard++) {
-            if (assignment.owner(shard) != self && deputies[shard] != self) {
+            if (!isHolder(shard)) {
                 continue;
             }
             if (before.containsKey(shard)) {
@@ -130,9 +127,13 @@ public final class CoverStore {
     }
 
     private long lackingShards(long reduction) {
-        return IntStream.range(0, assignment.count(exchange.self()))
-                .filter(place -> survivors(reduction, place).isEmpty())
+        return IntStream.range(0, holders.owners().shards())
+                .filter(shard -> isHolder(shard) && survivors(reduction, shard).isEmpty())
                 .count();
+    }
+
+    private boolean isHolder(int shard) {
+        return holders.owners().owner(shard) == exchange.self() || holders.deputy(shard) == exchange.self();
     }
 
     private long[] keepWhole(long[] reductions, long[] lackingShards) {

@@ -8,6 +8,7 @@ import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutStorage;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.layout.PackedColumn;
+import hypercube.core.layout.ShardHolders;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockReader;
@@ -67,8 +68,9 @@ public final class FactMaker {
      * other members would wait for this one.
      *
      * @param storage the layout's own, with which the fact is freed
+     * @param holders if the shards' deputies are to have it too
      */
-    public CompletableFuture<Optional<FactColumn>> make(LayoutStorage storage) {
+    public CompletableFuture<Optional<FactColumn>> make(LayoutStorage storage, Optional<ShardHolders> holders) {
         int[] computed = definition.partners().isEmpty()
                 ? IntStream.range(0, values.length).toArray()
                 : new int[] {definition.partners().get(0).ownCopy()};
@@ -81,7 +83,9 @@ public final class FactMaker {
                 .thenCompose(failed -> exchange.addUp(nextStep(), failed))
                 .thenCompose(failures -> failures[0] > 0
                         ? CompletableFuture.completedFuture(Optional.<FactColumn>empty())
-                        : passOn(computed).thenApply(done -> Optional.of(new FactColumn(definition, values, storage))))
+                        : passOn(computed)
+                                .thenCompose(done -> keep(storage, holders))
+                                .thenApply(Optional::of))
                 .whenComplete((fact, failure) -> breakOn(failure));
     }
 
@@ -183,6 +187,26 @@ public final class FactMaker {
                                 TwinValues.receive(shard.size(), shard.twins().get(from), inbox.sectionsFor(place))));
                     });
                 });
+    }
+
+    private CompletableFuture<FactColumn> keep(LayoutStorage storage, Optional<ShardHolders> holders) {
+        return holders.map(this::exchangeSpares)
+                .orElseGet(() -> CompletableFuture.completedFuture(List.of()))
+                .thenCompose(spares -> {
+                    var fact = new FactColumn(definition, values, layout, storage);
+                    return threads.forEach(spares.size(), at -> fact.addSpare(spares.get(at)))
+                            .thenApply(added -> fact);
+                });
+    }
+
+    private CompletableFuture<List<byte[]>> exchangeSpares(ShardHolders holders) {
+        var step = nextStep();
+        return threads.forEach(layout.places(), place -> {
+                    int shard = layout.shardAt(place);
+                    exchange.postAtOnce(holders.deputy(shard), step, FactColumn.shipment(values, place, shard));
+                })
+                .thenCompose(posted -> exchange.finish(step))
+                .thenApply(PeerExchange.Delivery::parts);
     }
 
     private PeerExchange.Step nextStep() {

@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
 import hypercube.core.layout.LayoutSpec;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,12 @@ final class PassCounts {
     /** Of all passes so far. It is only reported, and nothing is planned by it. */
     long cpuNanos;
 
+    /** Of this pass, by the clock. */
+    long busyNanos;
+
+    /** The shards that are to be with their deputies in the pass after the next. One member may say so, and it is otherwise null. */
+    BitSet atDeputies;
+
     long get(AtomCopy rows, Figure figure) {
         return counts.getOrDefault(index(rows, figure), 0L);
     }
@@ -61,6 +68,10 @@ final class PassCounts {
 
     byte[] encode() {
         var out = new ByteWriter().number(filterBytes).number(networkBytes).number(cpuNanos);
+        byte[] placement = atDeputies == null ? new byte[0] : atDeputies.toByteArray();
+        out.number(busyNanos)
+                .number(atDeputies == null ? 0 : 1 + placement.length)
+                .append(placement);
         counts.forEach((index, count) -> {
             if (count != 0) {
                 out.number(index + 1).number(count);
@@ -80,6 +91,9 @@ final class PassCounts {
         filterBytes += in.number();
         networkBytes += in.number();
         cpuNanos += in.number();
+        busyNanos += in.number();
+        int length = in.smallNumber();
+        atDeputies = length == 0 ? atDeputies : BitSet.valueOf(in.bytes(length - 1));
         for (int next; (next = in.smallNumber()) > 0; ) {
             add(next - 1, in.number());
         }

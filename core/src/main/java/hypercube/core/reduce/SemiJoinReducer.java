@@ -6,10 +6,14 @@ import hypercube.core.layout.FactColumn;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
+import hypercube.core.layout.MemberLoad;
+import hypercube.core.layout.ShardAssignment;
 import hypercube.core.layout.ShardRows;
 import hypercube.core.tile.ColumnarRows;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +23,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +35,8 @@ import java.util.stream.Stream;
  *
  * <p>Every member runs every reduction. After each pass they add up their counts, and each then works out the same next
  * pass, so no coordinator takes part. The survivors depend only on the layout and the plan, and not on the members or on
- * timing. After a loss they can therefore be computed again, and are the same.
+ * timing. After a loss they can therefore be computed again, and are the same. Nor does it matter which of a shard's two
+ * holders works on it, so that may change from pass to pass ({@link PlacedShards}).
  */
 public final class SemiJoinReducer {
     /** No count has the bytes of the last counts' way up the tree and down again, or those of the release. */
@@ -58,11 +63,13 @@ public final class SemiJoinReducer {
     private final PredicateCache predicates;
     private final CoverStore covers;
     private final LongAdder busyNanos = new LongAdder();
+    private final LongAdder usualNanos = new LongAdder();
     private final Map<Long, Reduction> reductions = new ConcurrentHashMap<>();
 
     private final List<FactColumn> facts = new CopyOnWriteArrayList<>();
     private final ReductionMemory memory;
     private final long workingBytes;
+    private volatile BitSet advised = new BitSet();
 
     /** @param networkBytes about what adding them up has put on the wire */
     public record Sums(long[] figures, long networkBytes) implements Serializable {}
@@ -111,12 +118,38 @@ public final class SemiJoinReducer {
      * Every member must be told to do this. If it fails on one, the others wait until they are told to release it.
      *
      * @param id positive, and never used again in this layout
-     * @param temporary tables that were laid out for one query. The plan numbers them on from the layout's own
+     * @param temporary tables that were laid out for one query, under its placement. The plan numbers them on from the
+     *     layout's own
      */
-    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan, List<LocalLayout> temporary) {
-        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and));
+    public CompletableFuture<ReductionResult> reduce(
+            long id, ReductionPlan plan, ReductionPlacement placement, List<LocalLayout> temporary) {
+        var reduction = new Reduction(id, plan, placement, temporary);
         reductions.put(id, reduction);
         return reduction.start();
+    }
+
+    /** Says which shards had best be with their deputies, who must have them. The reductions that this member leads follow. */
+    public void advise(BitSet atDeputies) {
+        advised = atDeputies;
+    }
+
+    /** Under which a reduction had best begin now. */
+    public ReductionPlacement advisedPlacement() {
+        return new ReductionPlacement(advised, false);
+    }
+
+    /** The shards whose survivors are with their deputies. Empty unless the reduction has had its last pass here. */
+    public Optional<BitSet> endedAtDeputies(long id) {
+        return Optional.ofNullable(reductions.get(id))
+                .filter(own -> own.hasSettled)
+                .map(own -> own.shards.atDeputies());
+    }
+
+    /** Where its survivors are, likewise. */
+    public Optional<ShardAssignment> survivorsAssignment(long id) {
+        return Optional.ofNullable(reductions.get(id))
+                .filter(own -> own.hasSettled)
+                .map(own -> own.shards.now());
     }
 
     /** Reductions that begin from now on may read it. */
@@ -137,15 +170,11 @@ public final class SemiJoinReducer {
 
     /** Forgets the verdicts on the shards that none of these other generations has, with which it may share them. */
     public void leaveVerdictsTo(List<SemiJoinReducer> others) {
-        layout.shards()
-                .filter(shard ->
-                        others.stream().flatMap(other -> other.layout.shards()).noneMatch(theirs -> theirs == shard))
+        layout.heldShards()
+                .filter(shard -> others.stream()
+                        .flatMap(other -> other.layout.heldShards())
+                        .noneMatch(theirs -> theirs == shard))
                 .forEach(predicates.facts::forget);
-    }
-
-    /** Whether the reduction has begun here, and has not been released. */
-    public boolean keeps(long id) {
-        return reductions.containsKey(id);
     }
 
     public LocalLayout layout() {
@@ -157,25 +186,31 @@ public final class SemiJoinReducer {
         return memory.waiting();
     }
 
-    /** The time by the clock that its threads have spent on passes so far. */
-    public long busyNanos() {
-        return busyNanos.sum();
+    public MemberLoad load() {
+        long queuedNanos = reductions.values().stream()
+                .mapToLong(own -> own.waitingShards.get() * own.nanosPerShard)
+                .sum();
+        return new MemberLoad(busyNanos.sum(), usualNanos.sum(), queuedNanos);
     }
 
-    /** An atom's survivors in one of this member's shards, always in the same order. */
+    /** An atom's survivors in one of the shards that this member ended with, always in the same order. */
     public ShardRows survivingRows(long id, int atom, int shard, KeySelection keys) {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
-        int place = layout.assignment().place(shard);
-        var keyed = reduction.tables.shard(reduction.plan.atoms().get(atom).table(), copy, place);
-        int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
+        var keyed = reduction.tables.numbered(reduction.plan.atoms().get(atom).table(), copy, shard);
+        int[] rows = reduction.survivors(shard, new AtomCopy(atom, copy));
         int start = reduction.tables.reading(() -> rank(rows, keys.start(keyed.groups())));
         int end = reduction.tables.reading(() -> rank(rows, keys.end(keyed.groups())));
         return new ShardRows(keyed, rows, start, end);
     }
 
+    /** The shards that this member has ended the reduction with. */
+    public IntStream endedShards(long id) {
+        return find(id).survivors.keySet().stream().mapToInt(Integer::intValue);
+    }
+
     /**
-     * The same in chunks, which may be read from files too.
+     * As {@link #survivingRows} in chunks, which may be read from files too.
      *
      * @param columns the table's columns that the chunks are to have
      */
@@ -236,11 +271,11 @@ public final class SemiJoinReducer {
     private long ownStringBytes(long id, int atom, int[] columns) {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
-        return reduction.tables.reading(() -> IntStream.range(0, layout.places())
-                .mapToLong(place -> {
-                    int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
-                    var keyed = reduction.tables.shard(
-                            reduction.plan.atoms().get(atom).table(), copy, place);
+        return reduction.tables.reading(() -> endedShards(id)
+                .mapToLong(shard -> {
+                    int[] rows = reduction.survivors(shard, new AtomCopy(atom, copy));
+                    var keyed = reduction.tables.numbered(
+                            reduction.plan.atoms().get(atom).table(), copy, shard);
                     return keyed.stringBytes(columns, rows, 0, rows.length);
                 })
                 .sum());
@@ -290,19 +325,32 @@ public final class SemiJoinReducer {
         private final PriorityThreadPool.Account threads;
         private final RowMemoryForecast forecast;
         private final ReductionMemory.Loans loans;
-        private final ShardReduction[] shards = new ShardReduction[layout.places()];
+        private final PlacedShards shards;
 
-        /** By place, once it has ended. */
-        private final List<Map<AtomCopy, byte[]>> survivors = Stream.<Map<AtomCopy, byte[]>>generate(
-                        ConcurrentHashMap::new)
-                .limit(shards.length)
-                .toList();
+        /** Whether this is the one member that may move its shards. */
+        private final boolean leads;
 
+        private final AtomicInteger waitingShards = new AtomicInteger();
+
+        /** On the average member, in the latest pass. */
+        private volatile long nanosPerShard;
+
+        /** Whether its shards will move no more. */
+        private volatile boolean hasSettled;
+
+        /** By shard, once it has ended. */
+        private final Map<Integer, Map<AtomCopy, byte[]>> survivors = new ConcurrentHashMap<>();
+
+        private List<RelationFilter> filters;
         private int steps;
         private long filterBytes;
 
-        Reduction(long id, ReductionPlan plan, LocalLayout tables) {
-            this.tables = tables;
+        Reduction(long id, ReductionPlan plan, ReductionPlacement placement, List<LocalLayout> temporary) {
+            this.shards = new PlacedShards(covers.holders(), exchange.self(), placement.atDeputies(), this::open);
+            this.tables = temporary.isEmpty()
+                    ? layout
+                    : temporary.stream().reduce(layout.placedAs(shards.now()), LocalLayout::and);
+            this.leads = !placement.isFixed() && id % shards.now().members() == exchange.self();
             this.id = id;
             this.plan = plan;
             this.threads = plan.limits().coversOthers()
@@ -322,11 +370,12 @@ public final class SemiJoinReducer {
                             : ended(plan.cover().reduction()).thenApply(result -> null))
                     .thenCompose(any -> loans.begin(forecast.bytesAfter(first)))
                     .thenCompose(any -> {
-                        open();
+                        filters = newFilters();
                         return run(first, List.of(), List.of());
                     })
                     .whenComplete((result, failure) -> {
-                        Arrays.fill(shards, null);
+                        shards.clear();
+                        filters = null;
                         loans.close();
                         if (failure == null) {
                             outcome.complete(result);
@@ -338,32 +387,37 @@ public final class SemiJoinReducer {
         }
 
         /** No rows where the reduction kept none for this copy, since the atom had none. */
-        int[] survivors(int place, AtomCopy rows) {
-            return RowSetCodec.decode(survivors.get(place).getOrDefault(rows, new byte[0]));
+        int[] survivors(int shard, AtomCopy rows) {
+            Map<AtomCopy, byte[]> kept = survivors.get(shard);
+            if (kept == null) {
+                throw new NoSuchElementException("Reduction %d has not left shard %d here".formatted(id, shard));
+            }
+            return RowSetCodec.decode(kept.getOrDefault(rows, new byte[0]));
         }
 
-        private void open() {
+        private List<RelationFilter> newFilters() {
             // The shared cache would keep a temporary table's shards after its query has ended.
             var ownPredicates = newPredicates(workingBytes / TEMPORARY_FACT_SHARES, layout);
             int lasting = layout.spec().tables().size();
-            var filters = plan.atoms().stream()
+            return plan.atoms().stream()
                     .map(atom -> new RelationFilter(atom, atom.table() < lasting ? predicates : ownPredicates))
                     .toList();
-            Arrays.setAll(shards, place -> {
-                Map<AtomCopy, byte[]> cover = coverAt(place);
-                return new ShardReduction(
-                        plan, tables, facts, place, filters, rows -> covered(cover, rows), this::stopIfReleased);
-            });
         }
 
-        /** Null if it has no covering query. One that an earlier generation has reduced is only in the store. */
-        private Map<AtomCopy, byte[]> coverAt(int place) {
+        private ShardReduction open(int shard) {
+            Map<AtomCopy, byte[]> cover = coverIn(shard);
+            return new ShardReduction(
+                    plan, tables, facts, shard, filters, rows -> covered(cover, rows), this::stopIfReleased);
+        }
+
+        /** Null if it has no covering query. */
+        private Map<AtomCopy, byte[]> coverIn(int shard) {
             if (plan.cover() == null) {
                 return null;
             }
             long cover = plan.cover().reduction();
-            return covers.survivors(cover, place)
-                    .orElseGet(() -> find(cover).survivors.get(place));
+            return covers.survivors(cover, shard)
+                    .orElseThrow(() -> new NoSuchElementException("Reduction %d has been released".formatted(cover)));
         }
 
         private int[] covered(Map<AtomCopy, byte[]> cover, AtomCopy rows) {
@@ -375,34 +429,51 @@ public final class SemiJoinReducer {
         private CompletableFuture<ReductionResult> run(
                 List<ShardOperation> pass, List<ShardOperation> before, List<byte[]> messages) {
             var step = new PeerExchange.Step(id, steps++);
+            var handover = shards.areMoving() ? new PeerExchange.Step(id, steps++) : null;
             var own = new PassCounts();
-            var inbox = new TwinInbox(messages, shards.length);
+            var inbox = new TwinInbox(messages, shards.places());
             // The loans cover what is sent. A thread that waited for a slow link would hold up other reductions.
             var outbox = new TwinOutbox(
                     layout.assignment().members(), (part, member) -> exchange.postAtOnce(member, step, part));
             return awaitMemory(pass)
-                    .thenCompose(any -> forEachShard(place -> {
-                        PassCounts counts = tables.reading(() -> shards[place].run(pass, before, inbox, outbox));
-                        synchronized (own) {
-                            own.add(counts);
-                        }
+                    .thenCompose(any -> forEachShard(own, place -> {
+                        PassCounts counts = tables.reading(() ->
+                                shards.at(place).run(pass, before, inbox.sectionsFor(place), shards.next(), outbox));
+                        shards.handOverIfLeaving(place, (part, member) -> exchange.postAtOnce(member, handover, part));
+                        return counts;
                     }))
                     .thenCompose(any -> {
                         outbox.flush();
                         own.cpuNanos = threads.servedNanos();
                         own.networkBytes = exchange.sentBytes(id);
+                        BitSet best = advised;
+                        own.atDeputies = leads && !shards.willBeAt(best) ? best : null;
+                        var handedOver = handover == null
+                                ? CompletableFuture.completedFuture(List.<byte[]>of())
+                                : exchange.finish(handover).thenApply(PeerExchange.Delivery::parts);
                         return exchange.finish(
-                                step, own.encode(), some -> PassCounts.sum(some).encode());
-                    })
-                    .thenCompose(delivery -> next(pass, delivery));
+                                        step,
+                                        own.encode(),
+                                        some -> PassCounts.sum(some).encode())
+                                .thenCompose(delivery ->
+                                        handedOver.thenCompose(states -> next(pass, own, delivery, states)));
+                    });
         }
 
-        private CompletableFuture<Void> forEachShard(IntConsumer work) {
-            return threads.forEach(shards.length, place -> {
-                long start = System.nanoTime();
-                watcher.run(() -> isReleased, () -> work.accept(place));
-                busyNanos.add(System.nanoTime() - start);
-            });
+        private CompletableFuture<Void> forEachShard(PassCounts sum, IntFunction<PassCounts> work) {
+            waitingShards.set(shards.places());
+            return threads.forEach(
+                    shards.places(),
+                    place -> watcher.run(() -> isReleased, () -> {
+                        long start = System.nanoTime();
+                        PassCounts counts = work.apply(place);
+                        long nanos = System.nanoTime() - start;
+                        waitingShards.decrementAndGet();
+                        synchronized (sum) {
+                            sum.add(counts);
+                            sum.busyNanos += nanos;
+                        }
+                    }));
         }
 
         /** An empty step holds the other members back while the first one waits for a loan. */
@@ -424,8 +495,13 @@ public final class SemiJoinReducer {
             return CompletableFuture.completedFuture(null);
         }
 
-        private CompletableFuture<ReductionResult> next(List<ShardOperation> done, PeerExchange.Delivery delivery) {
+        private CompletableFuture<ReductionResult> next(
+                List<ShardOperation> done, PassCounts own, PeerExchange.Delivery delivery, List<byte[]> handedOver) {
             var all = PassCounts.sum(List.of(delivery.counts()));
+            nanosPerShard = all.busyNanos / layout.spec().shards();
+            busyNanos.add(own.busyNanos);
+            usualNanos.add(nanosPerShard * shards.places());
+            shards.advance(handedOver, all.atDeputies);
             filterBytes += all.filterBytes;
             List<ShardOperation> pass = planner.next(all);
             // The rows of one copy may yet reach another, so each is counted in full.
@@ -434,12 +510,13 @@ public final class SemiJoinReducer {
                 forecast.update(done, all);
                 return awaitRoomForRows(pass).thenCompose(any -> run(pass, done, delivery.parts()));
             }
+            hasSettled = true;
             long closingBytes = CLOSING_TRIPS * exchange.treeBytes(delivery.counts().length);
             return keepSurvivors(all.networkBytes + closingBytes, all.cpuNanos);
         }
 
         private CompletableFuture<ReductionResult> keepSurvivors(long networkBytes, long cpuNanos) {
-            return threads.forEach(shards.length, this::keepSurvivors)
+            return threads.forEach(shards.places(), this::keepSurvivors)
                     .thenCompose(
                             kept -> plan.limits().coversOthers() ? backUp() : CompletableFuture.completedFuture(0L))
                     .thenApply(backupBytes -> planner.result(filterBytes, networkBytes + backupBytes, cpuNanos));
@@ -447,12 +524,14 @@ public final class SemiJoinReducer {
 
         /** An atom that is empty is known to be so in every copy. */
         private void keepSurvivors(int place) {
+            Map<AtomCopy, byte[]> kept = new HashMap<>();
             for (int atom = 0; atom < plan.atoms().size(); atom++) {
                 for (int copy = 0; planner.isEmpty(atom) && copy < LayoutSpec.MOST_COPIES; copy++) {
-                    survivors.get(place).put(new AtomCopy(atom, copy), new byte[0]);
+                    kept.put(new AtomCopy(atom, copy), new byte[0]);
                 }
             }
-            survivors.get(place).putAll(shards[place].survivors(planner::isWanted));
+            kept.putAll(shards.at(place).survivors(planner::isWanted));
+            survivors.put(shards.numberAt(place), kept);
         }
 
         private CompletableFuture<Long> backUp() {

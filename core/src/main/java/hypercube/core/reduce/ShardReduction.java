@@ -1,11 +1,14 @@
 package hypercube.core.reduce;
 
+import hypercube.core.exchange.ByteReader;
+import hypercube.core.exchange.ByteWriter;
 import hypercube.core.layout.FactColumn;
 import hypercube.core.layout.KeyGroups;
 import hypercube.core.layout.KeySeek;
 import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
+import hypercube.core.layout.ShardAssignment;
 import hypercube.core.reduce.PassCounts.Figure;
 import hypercube.core.reduce.ShardOperation.Transfer;
 import hypercube.core.tile.RowSets;
@@ -31,7 +34,7 @@ final class ShardReduction implements ShardRevision.Host {
     private final ReductionPlan plan;
     private final LocalLayout layout;
     private final List<FactColumn> facts;
-    private final int place;
+    private final int number;
     private final List<RelationFilter> filters;
     private final Function<AtomCopy, int[]> coveredRows;
     private final Runnable stopIfCancelled;
@@ -44,22 +47,30 @@ final class ShardReduction implements ShardRevision.Host {
             ReductionPlan plan,
             LocalLayout layout,
             List<FactColumn> facts,
-            int place,
+            int number,
             List<RelationFilter> filters,
             Function<AtomCopy, int[]> coveredRows,
             Runnable stopIfCancelled) {
         this.plan = plan;
         this.layout = layout;
         this.facts = facts;
-        this.place = place;
+        this.number = number;
         this.filters = filters;
         this.coveredRows = coveredRows;
         this.stopIfCancelled = stopIfCancelled;
     }
 
-    /** @param inbox has the messages of the transfers in the pass before */
-    PassCounts run(List<ShardOperation> pass, List<ShardOperation> before, TwinInbox inbox, TwinOutbox outbox) {
-        Set<AtomCopy> changed = receive(before, inbox);
+    /**
+     * @param sections what the transfers in the pass before have sent this shard
+     * @param receivers where the shards will be in the next pass
+     */
+    PassCounts run(
+            List<ShardOperation> pass,
+            List<ShardOperation> before,
+            List<TwinInbox.Section> sections,
+            ShardAssignment receivers,
+            TwinOutbox outbox) {
+        Set<AtomCopy> changed = receive(before, sections);
         var counts = new PassCounts();
         for (int index = 0; index < pass.size(); index++) {
             stopIfCancelled();
@@ -83,8 +94,8 @@ final class ShardReduction implements ShardRevision.Host {
                 forgetMasks(settle.atoms());
             } else if (operation instanceof Transfer transfer) {
                 var twins = shard(transfer.from()).twins().get(transfer.toCopy());
-                counts.filterBytes += TwinMessages.send(
-                        index, layout.shardAt(place), live.get(transfer.from()), twins, layout.assignment(), outbox);
+                counts.filterBytes +=
+                        TwinMessages.send(index, number, live.get(transfer.from()), twins, receivers, outbox);
             }
             changed.addAll(operation.changes());
         }
@@ -109,17 +120,39 @@ final class ShardReduction implements ShardRevision.Host {
         return encoded;
     }
 
+    /** Writes all its state between two passes, for the shard's other holder. */
+    void handOver(ByteWriter out) {
+        live.forEach((rows, left) -> {
+            byte[] set = left.encode();
+            out.number(rows.atom()).number(rows.copy()).number(set.length).append(set);
+            out.number(left.masks == null ? 0 : 1);
+            if (left.masks != null) {
+                MaskCodec.write(left.masks, 0, left.count, out);
+            }
+        });
+    }
+
+    void takeOver(ByteReader in) {
+        while (in.hasMore()) {
+            var rows = new AtomCopy(in.smallNumber(), in.smallNumber());
+            int[] left = RowSetCodec.decode(in.bytes(in.smallNumber()));
+            long[] masks = in.smallNumber() == 0 ? null : new long[left.length];
+            if (masks != null) {
+                MaskCodec.read(in, masks, 0, masks.length);
+            }
+            live.put(rows, liveRows(shard(rows), left, left.length).withMasks(masks));
+        }
+    }
+
     /** Returns the copies that were told. */
-    private Set<AtomCopy> receive(List<ShardOperation> pass, TwinInbox inbox) {
+    private Set<AtomCopy> receive(List<ShardOperation> pass, List<TwinInbox.Section> sections) {
         Set<AtomCopy> told = new HashSet<>();
         for (int index = 0; index < pass.size(); index++) {
             if (pass.get(index) instanceof Transfer transfer) {
                 KeyedShard shard = shard(transfer.to());
                 var twins = shard.twins().get(transfer.from().copy());
                 LiveRows known = live.get(transfer.to());
-                live.put(
-                        transfer.to(),
-                        TwinMessages.receive(index, shard.size(), twins, inbox.sectionsFor(place), known));
+                live.put(transfer.to(), TwinMessages.receive(index, shard.size(), twins, sections, known));
                 told.add(transfer.to());
             }
         }
@@ -177,7 +210,7 @@ final class ShardReduction implements ShardRevision.Host {
         RelationFilter filter = filters.get(rows.atom());
         KeySeek seek = plan.atoms().get(rows.atom()).seek();
         int[] possible = seek != null && seek.copy() == rows.copy()
-                ? seek.rows(layout.spec(), layout.shardAt(place), shard.groups())
+                ? seek.rows(layout.spec(), number, shard.groups())
                 : coveredRows.apply(rows);
         live.put(
                 rows,
@@ -255,9 +288,9 @@ final class ShardReduction implements ShardRevision.Host {
 
     private KeyedShard shard(AtomCopy rows) {
         int table = plan.atoms().get(rows.atom()).table();
-        KeyedShard shard = layout.shard(table, rows.copy(), place);
+        KeyedShard shard = layout.numbered(table, rows.copy(), number);
         for (FactColumn fact : facts) {
-            shard = fact.addedTo(shard, table, rows.copy(), place);
+            shard = fact.addedTo(shard, table, rows.copy(), number);
         }
         return shard;
     }

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * What a layout will cost, known before it is built.
  *
- * @param rows exactly those that one building of it moves, unless a reserve has been added
+ * @param rows exactly those that one building of it moves, with its spare copies if it is to have any, unless a reserve has been added
  * @param memoryBytes about what it takes on all the executors together, mapped files included, by a sample of its tables
  */
 public record LayoutEstimate(long rows, long memoryBytes) {

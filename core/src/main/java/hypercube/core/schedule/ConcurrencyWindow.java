@@ -13,10 +13,13 @@ final class ConcurrencyWindow {
     /** Zero until it has been adjusted. */
     private int size;
 
-    /** Cores also idle while all wait for a slow machine. More queries do not help then, so the window has a top. */
+    /**
+     * Cores also idle while all wait for a slow machine. More queries do not help then, and a loss begins all that are in flight
+     * again, so the window has a top. See journal/decisions/two-holders.md.
+     */
     int size(int cores) {
         int least = Math.min(cores + 4, 32 + cores / 16);
-        int most = Math.min(2 * cores + 16, 64 + cores / 4);
+        int most = Math.min(2 * cores + 16, Math.min(64 + cores / 4, 128 + cores / 24));
         return Math.max(least, Math.min(size, most));
     }
 

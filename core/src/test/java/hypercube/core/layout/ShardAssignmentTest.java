@@ -2,11 +2,9 @@ package hypercube.core.layout;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -44,19 +42,6 @@ class ShardAssignmentTest {
         for (int shard = 0; shard < SHARDS; shard++) {
             assertEquals(shard, weighted.shard(weighted.owner(shard), weighted.place(shard)));
         }
-    }
-
-    @Test
-    void aDeputyIsOnAnotherMachineIfThereIsOne() {
-        var assignment = new ShardAssignment(60, 6);
-        var names = List.of("0", "1", "2", "3", "4", "5");
-        int[] deputies = assignment.deputies(names, List.of("x", "x", "y", "y", "z", "z"));
-        int[] onOneHost = assignment.deputies(names, List.of("x", "x", "x", "x", "x", "x"));
-        for (int shard = 0; shard < 60; shard++) {
-            assertNotEquals(assignment.owner(shard) / 2, deputies[shard] / 2);
-            assertNotEquals(assignment.owner(shard), onOneHost[shard]);
-        }
-        assertEquals(ShardAssignment.NOBODY, new ShardAssignment(1, 1).deputies(List.of("0"), List.of("x"))[0]);
     }
 
     @Test

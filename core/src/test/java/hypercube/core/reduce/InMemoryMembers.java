@@ -11,6 +11,7 @@ import hypercube.core.layout.LocalLayout;
 import hypercube.core.layout.LocalLayout.TableSummary;
 import hypercube.core.layout.ScratchFolder;
 import hypercube.core.layout.ShardAssignment;
+import hypercube.core.layout.ShardHolders;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The members of one layout, in this process. Each split is scanned by any of them, and the last few tables are temporary. */
@@ -39,7 +41,7 @@ final class InMemoryMembers implements AutoCloseable {
     private final List<String> names;
     private final InMemoryMembers earlier;
     private final int waves;
-    private final int[] deputies;
+    private final ShardHolders holders;
     private final List<CoverStore> covers;
     private final ShardAssignment assignment;
     private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
@@ -51,6 +53,7 @@ final class InMemoryMembers implements AutoCloseable {
 
     private final List<SemiJoinReducer> reducers;
     private long reductions;
+    private volatile Runnable beforeEachShard = () -> {};
 
     /** @param rows by atom, the numbers of the survivors, shard after shard and in the order in which they are read */
     record Reduced(ReductionResult result, List<List<Integer>> rows) {}
@@ -94,7 +97,7 @@ final class InMemoryMembers implements AutoCloseable {
         IntStream.range(0, holders.length)
                 .filter(shard -> holders[shard] != ShardAssignment.NOBODY && !inherited.get(shard))
                 .forEach(shipped::set);
-        this.deputies = assignment.deputies(names, names);
+        this.holders = ShardHolders.of(assignment, names, stillThere(shard -> earlier.holders.deputy(shard)));
         this.network = new InMemoryNetwork(members, random.nextLong());
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
@@ -111,7 +114,7 @@ final class InMemoryMembers implements AutoCloseable {
         // Little enough that reductions have to wait for each other's memory.
         long workingBytes = 1 + random.nextInt(100) * layout.rows();
         this.covers = network.exchanges.stream()
-                .map(exchange -> new CoverStore(assignment, deputies, exchange))
+                .map(exchange -> new CoverStore(this.holders, exchange))
                 .toList();
         this.reductions = earlier == null ? 0 : earlier.reductions;
         this.reducers = IntStream.range(0, members)
@@ -120,7 +123,10 @@ final class InMemoryMembers implements AutoCloseable {
                         workingBytes,
                         network.exchanges.get(member),
                         pool,
-                        (isCancelled, work) -> work.run(),
+                        (isCancelled, work) -> {
+                            beforeEachShard.run();
+                            work.run();
+                        },
                         covers.get(member),
                         formerly(member).map(before -> earlier.reducers.get(before))))
                 .toList();
@@ -129,7 +135,7 @@ final class InMemoryMembers implements AutoCloseable {
     /** Gives those that are whole. */
     long[] inheritCovers(long[] ids) {
         int[] owners = stillThere(shard -> earlier.assignment.owner(shard));
-        int[] sources = stillThere(shard -> earlier.deputies[shard]);
+        int[] sources = stillThere(shard -> earlier.holders.deputy(shard));
         Arrays.setAll(sources, shard -> owners[shard] == ShardAssignment.NOBODY ? sources[shard] : owners[shard]);
         return onEach(member -> covers.get(member)
                         .inherit(Long.MIN_VALUE, formerly(member).map(earlier.covers::get), ids, sources, pool))
@@ -178,11 +184,64 @@ final class InMemoryMembers implements AutoCloseable {
         return parts.get(0).shard(0, 0, 0);
     }
 
+    /** Gives every shard's deputy a copy, and returns their digests. */
+    List<LocalLayout.ShardDigest> sendSpares() {
+        var all = new BitSet();
+        all.set(0, assignment.shards());
+        var arrived = onEach(member -> {
+                    var storage = new LayoutStorage(scratch);
+                    LocalLayout own = parts.get(member);
+                    var scans = new InMemoryScans(member, List.of(), List.of(), () -> {});
+                    return new LayoutBuilder(
+                                    -1000,
+                                    own.spec(),
+                                    holders.placing(all),
+                                    network.exchanges.get(member),
+                                    pool,
+                                    storage,
+                                    scans)
+                            .build(Optional.of(own), new BitSet(), all)
+                            .thenApply(spares -> {
+                                IntStream.range(0, spares.places())
+                                        .forEach(place -> own.keepSpare(spares.shardAt(place), spares));
+                                storage.close();
+                                return spares.digests();
+                            });
+                })
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+        return arrived.stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(LocalLayout.ShardDigest::shard))
+                .toList();
+    }
+
+    /** From now on, the members are advised anew before any shard's pass. */
+    void advise(Supplier<BitSet> atDeputies) {
+        beforeEachShard = () -> reducers.forEach(reducer -> reducer.advise(atDeputies.get()));
+    }
+
+    BitSet endedAtDeputies(long id) {
+        return reducers.get(0).endedAtDeputies(id).orElseThrow();
+    }
+
+    /** Whether it reads no temporary table, which would keep its shards with their owners. */
+    boolean canMove(ReductionPlan plan) {
+        return plan.atoms().stream()
+                .allMatch(atom -> atom.table() < parts.get(0).spec().tables().size());
+    }
+
     Running reduce(ReductionPlan plan) {
+        return reduce(plan, new ReductionPlacement(new BitSet(), true));
+    }
+
+    Running reduce(ReductionPlan plan, ReductionPlacement placement) {
         long id = ++reductions;
+        boolean readsTemporary = placement.isFixed() && placement.atDeputies().isEmpty();
         return new Running(
                 id,
-                onEach(member -> reducers.get(member).reduce(id, plan, temporaryOf(member)))
+                onEach(member -> reducers.get(member)
+                                .reduce(id, plan, placement, readsTemporary ? temporaryOf(member) : List.of()))
                         .thenApply(results -> {
                             results.forEach(result -> assertEquals(results.get(0), result, "what two members report"));
                             var rows = IntStream.range(0, results.get(0).atoms().size())
@@ -226,8 +285,9 @@ final class InMemoryMembers implements AutoCloseable {
         TestTable table = layout.tables().get(plan.atoms().get(atom).table());
         int[] columns = IntStream.range(0, TestTable.COLUMNS).toArray();
         List<Integer> numbers = new ArrayList<>();
+        ShardAssignment ended = holders.placing(endedAtDeputies(id));
         for (int shard = 0; shard < assignment.shards(); shard++) {
-            reducers.get(assignment.owner(shard))
+            reducers.get(ended.owner(shard))
                     .survivors(id, atom, shard, KeySelection.ALL, columns)
                     .forEachRemaining(chunk -> {
                         for (int row = 0; row < chunk.size(); row++) {

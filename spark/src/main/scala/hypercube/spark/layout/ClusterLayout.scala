@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory
  * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. Each generation
  * has the same rows in the same shards, and builds only those that its members do not have from the one before.
  *
- * When a generation is lost, queries wait for the next. When executors come or change their speed, the next is built in
- * the background, and the queries on the old one go on there.
+ * When a generation is lost, queries wait for the next, which builds nothing if the lost shards have spares. When executors come,
+ * or change their speed and there are no spares, the next is built in the background, and the queries on the old one go on there.
  */
 private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
@@ -317,7 +317,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   /** Moves shards if other executors should hold them, or the same in other numbers. */
   private def review(serving: LayoutGeneration): Unit = {
     serving.logWaiting()
-    val isUnbalanced = serving.executors.size > 1 && roster.measure(serving)
+    val mayTakeRoom = ClusterLayout.buildingsUnderWay.get == 0 && synchronized(!isRetired)
+    serving.spares.tendFor(ClusterLayout.ReviewPause * 2, mayTakeRoom)
+    val isUnbalanced = serving.executors.size > 1 && !serving.spares.areExpected && roster.measure(serving)
     val executors = roster.choose(serving.executors)
     if ((isUnbalanced || executors != serving.executors) && !serving.isLost && canBeBuiltOn(soundExecutors)) {
       val building = unlimitedBuilding
@@ -350,8 +352,12 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val best = roster.choose(holders)
     if (best.nonEmpty && !canBeBuiltOn(soundExecutors)) throw new CrampedLayoutException
     // Executors that have come since get their shards by a review, which costs less than building all of them again.
-    val executors =
-      donor.map(_.executors).filter(own => own.forall(best.contains)).getOrElse(saved.fold(best)(_.membersAmong(best)))
+    val mended = predecessor.filter(own => own.canBeInherited && own.estate.isMendedBySpares(best))
+    val executors = donor
+      .map(_.executors)
+      .filter(own => own.forall(best.contains))
+      .orElse(mended.map(_ => best.filter(holders.contains)))
+      .getOrElse(saved.fold(best)(_.membersAmong(best)))
     if (!executors.exists(holders.contains)) predecessor.foreach(_.lose("None of the layout's members is left"))
     val usable = offered.zip(donor.filter(_.executors == executors))
     if (usable.isEmpty) offered.foreach(_.close())
@@ -406,11 +412,15 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
     val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
     underWay = Some(generation)
+    ClusterLayout.buildingsUnderWay.incrementAndGet()
     try {
       if (isAbandoned) throw new LayoutLostException(ClusterLayout.Abandoned)
       generation.build(predecessor, donation, saved, building, isInBackground)
       if (isSaved) generation.save()
-    } finally underWay = None
+    } finally {
+      underWay = None
+      ClusterLayout.buildingsUnderWay.decrementAndGet()
+    }
     generation
   }
 }
@@ -428,6 +438,10 @@ private[spark] object ClusterLayout {
   private val RememberedPredicates = 4096
   private val Abandoned = "The layout is no longer wanted"
   private val predicates = new AtomicLong
+
+  /** Of all layouts. Until they end, nobody knows how much of the heaps they will take. */
+  private val buildingsUnderWay = new AtomicInteger
+
   private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
 
   private val building = inBackground("hypercube-layout")

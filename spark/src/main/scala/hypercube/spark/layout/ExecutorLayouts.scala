@@ -60,13 +60,13 @@ private[spark] final class ExecutorLayouts(
   def onHeap[T](set: SurvivorSet, shard: Int)(read: LayoutMember => T): Option[T] =
     members
       .get(set.generation)
-      .filter(member => member.holds(shard))
+      .filter(_.holds(set.reduction, shard))
       .filter(member => !member.hasFiles || Try(member.survivingRows(set, shard).shard.isOnHeap).getOrElse(false))
       .flatMap(member => Try(read(member)).toOption)
 
-  /** None unless this executor is a member of that generation, and knows of nothing that has ended the reduction. */
+  /** None unless this executor is a member of that generation, has had the reduction's last pass, and knows of no loss. */
   def locate(set: SurvivorSet): Option[SurvivorLocation] =
-    members.get(set.generation).filter(_.keeps(set.reduction)).map(_.locate(set))
+    members.get(set.generation).flatMap(_.locate(set))
 
   def member(generation: Int): LayoutMember = members(generation)
 
@@ -109,7 +109,10 @@ private[spark] final class ExecutorLayouts(
     case covers: LayoutCommand.InheritCovers =>
       members(generation).inheritCovers(covers, predecessorOf(generation)).asScala
     case LayoutCommand.CountWaiting => Future.successful(members(generation).waitingForMemory)
-    case LayoutCommand.BusyTime => Future.successful(members(generation).busyNanos)
+    case LayoutCommand.Load => Future.successful(members(generation).load)
+    case LayoutCommand.Advise(atDeputies) => Future.successful(members(generation).advise(atDeputies))
+    case send: LayoutCommand.SendSpares => members(generation).sendSpares(send, backgroundPool).asScala
+    case LayoutCommand.KeepSpares(id) => Future.successful(members(generation).keepSpares(id))
     case LayoutCommand.WarmUp => Future(if (runtime.cores > 2) BuilderWarmUp.runOnce())(runtime.waitingThreads)
     case add: LayoutCommand.AddTable => members(generation).add(add).asScala
     case fact: LayoutCommand.MakeFact => members(generation).make(fact).asScala

@@ -23,6 +23,9 @@ private[layout] final class LayoutAppends(layout: ClusterLayout) {
   /** By generation and laid-out table, the latest that a query has asked for. */
   private val kept = mutable.Map.empty[(LayoutGeneration, String), (TemporaryTable, AutoCloseable)]
 
+  /** Many queries share the appended rows, whenever they begin. */
+  private val placement = FixedPlacement.withOwners
+
   /** None if the layout has this very table, or no earlier version of it. */
   def to(table: TableSnapshot): Option[AppendedRows] =
     if (table.isComputed || layout.definition.indexOf(table).isDefined) None
@@ -57,7 +60,7 @@ private[layout] final class LayoutAppends(layout: ClusterLayout) {
     val place = generation -> appended.laidOut.table.id
     def current = kept.get(place).map(_._1).filter(_.copies == appended.copies)
     synchronized(current).getOrElse {
-      val made = new TemporaryTable(layout, appended.copies, appended.rows(session))
+      val made = new TemporaryTable(layout, appended.copies, appended.rows(session), placement)
       val (table, replaced) = synchronized {
         current.map(_ -> None).getOrElse(made -> kept.put(place, made -> made.use()))
       }

@@ -107,6 +107,7 @@ private[layout] final case class LaidOutTable(
  * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
  * @param magnify what its shards were sized for
+ * @param hasRoomForSpares whether each shard is to get a second holder
  */
 private[spark] final case class LayoutDefinition(
     spec: LayoutSpec,
@@ -119,7 +120,8 @@ private[spark] final case class LayoutDefinition(
     workingBytes: Long,
     settings: SessionSettings,
     magnify: Magnification,
-    hasPrivateKeys: Boolean)
+    hasPrivateKeys: Boolean,
+    hasRoomForSpares: Boolean)
     extends EarlierLayout {
   def rows: Long = tables.map(_.rows).sum
 
@@ -145,7 +147,10 @@ private[spark] final case class LayoutDefinition(
   def isWorthFittingAgain(queries: => LayoutDemand, present: LayoutRoom): Boolean =
     shortfall.isDefined && new LayoutTrimmer(whole, queries, present).isFarBetterThan(tables.map(_.copies))
 
-  def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
+  def estimate: LayoutEstimate = {
+    val holders = if (hasRoomForSpares) 2 else 1
+    new LayoutEstimate(holders * movedRows, holders * bytes)
+  }
 
   def wasDesignedFor(wishes: Seq[TableCopies]): Boolean = wishes.forall(wish => wanted.exists(_.serves(wish)))
 

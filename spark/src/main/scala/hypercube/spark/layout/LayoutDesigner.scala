@@ -163,7 +163,8 @@ private[spark] object LayoutDesigner {
           cluster.workingBytes,
           SessionSettings.of(session),
           conf.magnify,
-          kept.fold(!spec.heavyKeys.forall(publicKeys.contains))(_.hasPrivateKeys)
+          kept.fold(!spec.heavyKeys.forall(publicKeys.contains))(_.hasPrivateKeys),
+          SpareShards.fit(session.sparkContext, tables, room)
         )
       },
       LayoutShortfall.ofAll(LayoutSize.of(whole), room)

@@ -5,13 +5,11 @@ import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ConcurrentLin
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
 import scala.collection.mutable
-import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
-import scala.util.{Failure, Success}
 
-import hypercube.core.layout.{CopyDegrees, LayoutStorage, LocalLayout, ShardAssignment}
-import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
+import hypercube.core.layout.{CopyDegrees, LayoutStorage, LocalLayout, MemberLoad, ShardAssignment}
+import hypercube.core.reduce.{ReductionPlacement, ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.layout.facts.{FactFunction, MadeFact}
 import hypercube.spark.ledger.{LayoutBuilding, QueryListener}
@@ -55,8 +53,9 @@ private[spark] final class LayoutGeneration(
 
   val covers = new CoverCache(this, SemiJoinReducer.coverBytes(definition.workingBytes))
 
-  private val loss = new AtomicReference[LayoutLostException]
-  private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
+  private val calls = new MemberCalls(runtime, id, executors, cutOff)
+  import calls.{ask, askEach, loss, tellAll}
+
   private val knownDegrees = new ConcurrentHashMap[(Int, Int), CompletableFuture[CopyDegrees]]
   private val facts = new ConcurrentHashMap[(Int, Int), CompletableFuture[MadeFact]]
   private val unreportedFacts = new ConcurrentLinkedQueue[(Long, Long)]
@@ -71,6 +70,7 @@ private[spark] final class LayoutGeneration(
   @volatile private var isDraining = false
   @volatile private var cores = Seq.empty[Int]
   @volatile private var placement: ShardPlacement = _
+  @volatile private var spareShards: SpareShards = _
   @volatile private var digests = IndexedSeq.empty[LocalLayout.ShardDigest]
   @volatile private var checksums = Seq.empty[Long]
   @volatile private var rowsByTable = Seq.empty[Long]
@@ -98,7 +98,18 @@ private[spark] final class LayoutGeneration(
 
   def members: Seq[PeerAddress] = placement.members
 
+  /** The shards' owners. */
   def assignment: ShardAssignment = placement.assignment
+
+  /** Once it is built. */
+  private[layout] def spares: SpareShards = spareShards
+
+  /** Whether every shard has a second holder by now. */
+  def hasSpares: Boolean = spares.available.cardinality == assignment.shards
+
+  /** What the next generation can have of it, once it is built. */
+  private[layout] def estate: ShardPlacement.Estate =
+    ShardPlacement.Estate(placement, spares.available, executors.filter(roster.isSound).toSet)
 
   /** By member, as they were last measured. */
   def speeds: Seq[Double] = executors.lazyZip(cores).map(roster.speedOf(_) * _)
@@ -106,7 +117,7 @@ private[spark] final class LayoutGeneration(
   /** By table, once it is built. */
   def tables: Seq[LocalLayout.TableSummary] = summaries
 
-  def isLost: Boolean = loss.get != null
+  def isLost: Boolean = loss.isDefined
 
   /** Runs the action once it has ended or has an heir, which may be now. */
   def whenSuperseded(action: Runnable): Unit = superseded.thenRunAsync(action)
@@ -157,6 +168,8 @@ private[spark] final class LayoutGeneration(
         starts,
         inherited,
         placement.shipped,
+        placement.fromSpares,
+        placement.keptSpares,
         definition.workingBytes,
         definition.settings,
         definition.room.on(executors.size).wavesFor(definition.size),
@@ -184,6 +197,7 @@ private[spark] final class LayoutGeneration(
     size = built.map(_.bytes).sum
     sizeOnHeaps = built.map(_.heapBytes).sum
     unreportedCost.set(Some(LayoutCost(movedRows, networkBytes, size, seconds)))
+    spareShards = new SpareShards(runtime, definition, this, calls, placement, cores)
     isBuilt = true
     LayoutGeneration.log.info(
       f"Generation $id of a layout took $seconds%.2f s on ${executors.size} executors. It kept ${inherited.cardinality} " +
@@ -215,9 +229,6 @@ private[spark] final class LayoutGeneration(
     runtime.tell(strangers, ExecutorCommand.ForLayout(id, LayoutCommand.KeepSaved(names.values.toSet)))
   }
 
-  def locate(reduction: Long, atom: Int, columns: Array[Int]): SurvivorLocation =
-    SurvivorLocation(SurvivorSet(id, reduction, atom, columns), members, assignment)
-
   /** Tells the operator if memory, and not the cores, limits the reductions. */
   def logWaiting(): Unit = ask[Array[Int]](0, LayoutCommand.CountWaiting).thenAccept { waiting =>
     if (waiting.sum > 0) {
@@ -225,11 +236,8 @@ private[spark] final class LayoutGeneration(
     }
   }
 
-  /** By member, the time that its threads have spent on passes. */
-  def busyNanos(): CompletableFuture[Seq[Long]] = {
-    val replies = askEach[Long](_ => LayoutCommand.BusyTime)
-    CompletableFuture.allOf(replies: _*).thenApply(_ => replies.map(_.join()))
-  }
+  /** By member. */
+  def loads(): CompletableFuture[Seq[MemberLoad]] = MemberCalls.all(askEach[MemberLoad](_ => LayoutCommand.Load))
 
   /** Only the first caller gets it. */
   def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)
@@ -239,12 +247,14 @@ private[spark] final class LayoutGeneration(
    *
    * @param isCharged whether a query has already been charged for the rows
    */
-  def add(copies: TableCopies, rows: RDD[ColumnarRows], isCharged: Boolean): (Int, CompletableFuture[AddedTable]) = {
-    val table = runtime.scheduler.newShuffleId()
-    accounted.synchronized(accounted += table)
-    val replies = askEach[BuiltLayout](scansOf(copies, rows).map(LayoutCommand.AddTable(table, copies.spec, _)))
-    val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
-      val built = replies.map(_.join())
+  private[layout] def add(
+      copies: TableCopies,
+      rows: RDD[ColumnarRows],
+      fixed: FixedPlacement,
+      isCharged: Boolean): (Int, CompletableFuture[AddedTable]) = {
+    val table = openTable()
+    val commands = scansOf(copies, rows).map(LayoutCommand.AddTable(table, copies.spec, _, fixed.in(this)))
+    val outcome = MemberCalls.all(askEach[BuiltLayout](commands)).thenApply[AddedTable] { built =>
       val (summary, sample) = describe(copies, built, 0)
       account(table, built.map(_.heapBytes))
       AddedTable(
@@ -256,9 +266,15 @@ private[spark] final class LayoutGeneration(
         built.map(_.networkBytes).sum,
         copies.table.isComputed)
     }
-    replies.foreach(_.whenComplete((_, failure) => if (failure != null) outcome.completeExceptionally(failure)))
     outcome.whenComplete((_, failure) => if (failure != null) drop(table))
     table -> outcome
+  }
+
+  /** A number for rows that the members are to hold until they are dropped. */
+  private[layout] def openTable(): Int = {
+    val table = runtime.scheduler.newShuffleId()
+    accounted.synchronized(accounted += table)
+    table
   }
 
   def drop(table: Int): Unit = {
@@ -268,19 +284,36 @@ private[spark] final class LayoutGeneration(
   }
 
   /**
-   * The reduction's number, and its result to come.
+   * The reduction's number, and to come its result and where its survivors are.
    *
    * @param addedTables those that the plan numbers on from the layout's own
+   * @param fixed that of those tables, if there are any. Without one, the shards follow the members' speeds
    */
-  def reduce(plan: ReductionPlan, addedTables: Seq[Int] = Nil): (Long, CompletableFuture[ReductionResult]) = {
+  private[layout] def reduce(
+      plan: ReductionPlan,
+      addedTables: Seq[Int],
+      fixed: Option[FixedPlacement]): (Long, CompletableFuture[(ReductionResult, ShardAssignment)]) = {
+    val reduction = reductions.incrementAndGet()
+    val ended = start(reduction, plan, addedTables, fixed)
+    reduction -> ended.thenApply { case (result, atDeputies) => result -> placement.holders.placing(atDeputies) }
+  }
+
+  override def reduce(plan: ReductionPlan, addedTables: Seq[Int]): (Long, CompletableFuture[ReductionResult]) = {
     val reduction = reductions.incrementAndGet()
     reduction -> reduceAs(reduction, plan, addedTables)
   }
 
   /** @param reduction a number that only earlier generations have used */
-  def reduceAs(reduction: Long, plan: ReductionPlan, addedTables: Seq[Int]): CompletableFuture[ReductionResult] = {
+  override def reduceAs(
+      reduction: Long,
+      plan: ReductionPlan,
+      addedTables: Seq[Int]): CompletableFuture[ReductionResult] =
+    start(reduction, plan, addedTables, None).thenApply(_._1)
+
+  private def start(reduction: Long, plan: ReductionPlan, addedTables: Seq[Int], fixed: Option[FixedPlacement]) = {
     openReductions.add(reduction)
-    ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables))
+    val placed = fixed.map(own => new ReductionPlacement(own.in(this), true))
+    ask[(ReductionResult, BitSet)](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables, placed))
   }
 
   /** Has the members take over the survivors of the predecessor's covering queries. Gives those that are whole. */
@@ -330,7 +363,7 @@ private[spark] final class LayoutGeneration(
     val made = new CompletableFuture[MadeFact]
     Option(facts.putIfAbsent(function.table -> function.column, made))
       .getOrElse {
-        val command = LayoutCommand.MakeFact(reductions.incrementAndGet(), function)
+        val command = LayoutCommand.MakeFact(reductions.incrementAndGet(), function, spares.isPlanned)
         val replies = executors.indices.map(ask[(MadeFact, Long)](_, command))
         // The others would wait for ever for a member that has failed.
         replies.foreach(_.whenComplete { (_, failure) =>
@@ -357,6 +390,9 @@ private[spark] final class LayoutGeneration(
   def reportFactsTo(query: QueryListener): Unit =
     for ((rows, networkBytes) <- Iterator.continually(unreportedFacts.poll()).takeWhile(_ != null).toSeq)
       query.sent(rows, networkBytes)
+
+  /** The same for the sending of spare shards. */
+  def reportSparesTo(query: QueryListener): Unit = spares.reportTo(query)
 
   def holdFor(reduction: Long): Unit = openReductions.add(reduction)
 
@@ -398,8 +434,8 @@ private[spark] final class LayoutGeneration(
 
   override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.LayoutBroken(reason, suspects) => cutOff(reason, suspects)
-    case DriverRequest.RelaySurvivors(survivors, shard) =>
-      ask[Array[Byte]](assignment.owner(shard), LayoutCommand.Pack(survivors, shard)).asScala
+    case DriverRequest.RelaySurvivors(survivors, shard, executor) =>
+      ask[Array[Byte]](executors.indexOf(executor), LayoutCommand.Pack(survivors, shard)).asScala
     case other => throw new IllegalArgumentException(s"$other is not for a layout")
   }
 
@@ -420,34 +456,29 @@ private[spark] final class LayoutGeneration(
       saved: Option[SavedLayout]): Unit = {
     val (addresses, ownCores) = askAll[(PeerAddress, Int)](_ => LayoutCommand.Listen).toVector.unzip
     cores = ownCores
-    val heirs = predecessor.toSeq.flatMap(_.executors).filter(roster.isSound).toSet
+    val (estate, racks) = (predecessor.map(_.estate), runtime.scheduler.racks)
+    def even = ShardAssignment.balanced(Array.fill(definition.spec.shards)(ShardAssignment.NOBODY), speeds.toArray)
     placement = donor
       .map(_.placement.forAnotherLayout)
-      .getOrElse(ShardPlacement
-        .of(definition.spec.shards, addresses, runtime.scheduler.racks, speeds, predecessor.map(_.placement), heirs))
-    for (own <- saved) placement = placement.copy(assignment = own.assignment(executors, speeds))
+      .orElse(estate.map(ShardPlacement.after(_, addresses, racks, speeds)))
+      .getOrElse(ShardPlacement.anew(addresses, racks, saved.fold(even)(_.assignment(executors, speeds))))
     askAll[Unit] { member =>
-      val earlier = predecessor.filter(_ => heirs(executors(member))).map(_.id)
-      LayoutCommand.Open(member, addresses, assignment, placement.deputies, definition.heapBytes, earlier)
+      val earlier = predecessor.filter(_ => estate.exists(_.trusted(executors(member)))).map(_.id)
+      LayoutCommand.Open(member, addresses, placement.holders, definition.heapBytes, earlier)
     }
     askAll[Unit](_ => LayoutCommand.TryLinks)
   }
 
   /** Fails whatever is under way. Returns whether it had not ended before. */
-  private def end(reason: String): Boolean = loss.compareAndSet(null, new LayoutLostException(reason)) && {
+  private def end(reason: String): Boolean = calls.end(reason) {
     openTables.foreach(forget)
     superseded.complete(())
-    unanswered.forEach(_.completeExceptionally(loss.get))
-    true
   }
 
   private def openTables: Seq[Int] = accounted.synchronized(accounted.toSeq).filter(_ != id)
 
   private def closeIfDrained(): Unit =
     if (isDraining && (isLost || openReductions.isEmpty && openTables.isEmpty)) lose("The layout has moved")
-
-  private def tellAll(command: LayoutCommand): Unit =
-    runtime.tell(executors.toSet, ExecutorCommand.ForLayout(id, command))
 
   /** The summary and the sample of one of the tables that the members have built. */
   private def describe(copies: TableCopies, built: Seq[BuiltLayout], table: Int) = {
@@ -458,7 +489,7 @@ private[spark] final class LayoutGeneration(
   }
 
   /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
-  private def account(part: Int, heapBytes: Seq[Long]): Unit = accounted.synchronized {
+  private[layout] def account(part: Int, heapBytes: Seq[Long]): Unit = accounted.synchronized {
     val owner: Any = if (part == id) roster else part
     if (accounted(part)) runtime.setLayoutBytes(part, owner, executors.zip(heapBytes).toMap)
   }
@@ -473,35 +504,6 @@ private[spark] final class LayoutGeneration(
     val replies = executors.indices.map(member => ask[T](member, command(member)))
     replies.foreach(_.whenComplete((_, failure) => if (failure != null) lose(failure.getMessage)))
     replies.map(_.get())
-  }
-
-  /** By the executors' tree, for what many queries ask. */
-  private def askEach[T](command: Int => LayoutCommand): Seq[CompletableFuture[T]] = {
-    val commands = executors.zip(executors.indices.map(command)).toMap
-    lazy val answers = runtime.askEach(ExecutorCommand.ForMembers(id), commands)
-    executors.indices.map(member => replyOf[T](member, answers(executors(member))))
-  }
-
-  private def ask[T](member: Int, command: LayoutCommand): CompletableFuture[T] =
-    replyOf(member, runtime.ask(executors(member), ExecutorCommand.ForLayout(id, command)))
-
-  private def replyOf[T](member: Int, answer: => Future[Array[Byte]]): CompletableFuture[T] = {
-    val reply = new CompletableFuture[T]
-    unanswered.add(reply)
-    reply.whenComplete((_, _) => unanswered.remove(reply))
-    if (isLost) reply.completeExceptionally(loss.get)
-    else {
-      answer
-        .map(MessageSerializer.read[Either[LayoutFailure, T]])(ExecutionContext.parasitic)
-        .onComplete {
-          case Success(Right(result)) => reply.complete(result)
-          case Success(Left(LayoutFailure(reason, false, _))) =>
-            reply.completeExceptionally(new RuntimeException(reason))
-          case Success(Left(LayoutFailure(reason, true, suspects))) => cutOff(reason, suspects)
-          case Failure(cause) => halt(s"Executor ${executors(member)} did not answer: $cause")
-        }(ExecutionContext.parasitic)
-    }
-    reply
   }
 
   private def watchExecutors(): Unit = if (!isLost) {

@@ -1,6 +1,6 @@
 package hypercube.spark.layout
 
-import java.util.BitSet
+import java.util.{BitSet, Optional}
 import java.util.concurrent.{
   CancellationException,
   CompletableFuture,
@@ -47,7 +47,7 @@ private[layout] final class LayoutMember(
   @volatile private var isDamaged = false
   @volatile private var isHalted = false
   private val storage = newStorage()
-  private val covers = new CoverStore(open.assignment, open.deputies, exchange)
+  private val covers = new CoverStore(open.holders, exchange)
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
   private val measurements = new ConcurrentHashMap[(Long, Int), CompletableFuture[SemiJoinReducer.Sums]]().asScala
@@ -75,10 +75,10 @@ private[layout] final class LayoutMember(
 
   /** A reduction that fails on one member is released on all, since they would wait for that one for ever. */
   override def hear(notice: Array[Byte]): Unit = MessageSerializer.read[LayoutCommand](notice) match {
-    case LayoutCommand.Reduce(id, plan, addedTables) =>
+    case LayoutCommand.Reduce(id, plan, addedTables, Some(placement)) =>
       val tables = addedTables.flatMap(added.get).flatMap(_.layout)
       val outcome =
-        if (tables.size == addedTables.size) reducer.join().reduce(id, plan, tables.asJava)
+        if (tables.size == addedTables.size) reducer.join().reduce(id, plan, placement, tables.asJava)
         else CompletableFuture.failedFuture[ReductionResult](new NoSuchElementException("A table has been dropped"))
       releaseOnFailure(id, outcome)
     case LayoutCommand.Release(id, reason) => reducer.join().release(id, new CancellationException(reason))
@@ -131,12 +131,15 @@ private[layout] final class LayoutMember(
       case None => shards.releaseAll(storage)
     }
     val before = earlier.flatMap(_.builtReducer)
-    describe(builder, builder.build(before.map(_.layout).toJava, command.inherited, command.shipped), storage) {
-      layout =>
-        val watcher: SemiJoinReducer.Watcher =
-          (isCancelled, work) => TaskReaper.watching(isCancelled.getAsBoolean)(work.run())
-        reducer.complete(
-          new SemiJoinReducer(layout, command.workingBytes, exchange, pool, watcher, covers, before.toJava))
+    val estate =
+      for (member <- earlier; own <- before) yield own.layout.placedAs(member.holders.placing(command.fromSpares))
+    describe(builder, builder.build(estate.toJava, command.inherited, command.shipped), storage) { layout =>
+      for (own <- before; shard <- command.keptSpares.stream.toArray if holders.deputy(shard) == open.self)
+        layout.keepSpare(shard, own.layout)
+      val watcher: SemiJoinReducer.Watcher =
+        (isCancelled, work) => TaskReaper.watching(isCancelled.getAsBoolean)(work.run())
+      reducer.complete(
+        new SemiJoinReducer(layout, command.workingBytes, exchange, pool, watcher, covers, before.toJava))
     }.whenComplete((_, failure) => if (failure != null) exchange.close(failure))
   }
 
@@ -150,18 +153,34 @@ private[layout] final class LayoutMember(
   /** A failure leaves the layout whole. The other members wait for this one until the table is dropped. */
   def add(command: LayoutCommand.AddTable): CompletableFuture[BuiltLayout] = {
     val spec = base.spec.withTables(java.util.List.of(command.table))
-    val scans = new LayoutMember.Scans(Seq(command.scan), base.settings, workspace)
-    val own = newStorage()
-    val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, own, scans)
-    val table = new LayoutMember.AddedTable(builder, own)
-    added(command.id) = table
-    describe(builder, builder.build(), own)(layout => table.layout = Some(layout))
+    val table = newTable(command.id, spec, Seq(command.scan), command.atDeputies, pool)
+    describe(table.builder, table.builder.build(), table.storage)(layout => table.layout = Some(layout))
+  }
+
+  /** Likewise. The spares are one more layout, whose owners are the deputies, and to which all shards are shipped. */
+  def sendSpares(
+      command: LayoutCommand.SendSpares,
+      threads: PriorityThreadPool): CompletableFuture[(Seq[LocalLayout.ShardDigest], Long)] = {
+    val (all, missing) = (SpareShards.everyShard(assignment.shards), SpareShards.everyShard(assignment.shards))
+    missing.andNot(command.present)
+    val spares = newTable(command.id, base.spec, Nil, all, threads)
+    val held = layout.placedAs(holders.placing(command.present))
+    spares.builder.build(Optional.of(held), command.present, missing).thenApply { arrived =>
+      spares.layout = Some(arrived)
+      (arrived.digests.asScala.toVector, spares.builder.networkBytes)
+    }
+  }
+
+  def keepSpares(id: Int): Long = {
+    val arrived = added(id).layout.get
+    (0 until arrived.places).foreach(place => layout.keepSpare(arrived.shardAt(place), arrived))
+    storage.heapBytes
   }
 
   /** An error of the definition is no query's, so it only leaves the fact unmade. */
   def make(command: LayoutCommand.MakeFact): CompletableFuture[(MadeFact, Long)] = {
     val maker = new FactMaker(command.id, command.definition, reducer.join().layout, exchange, pool)
-    maker.make(storage).thenApply { outcome =>
+    maker.make(storage, Option.when(command.isForSpares)(holders).toJava).thenApply { outcome =>
       val fact = outcome.toScala
       fact.foreach(reducer.join().add)
       val sentBytes = exchange.sentBytes(command.id)
@@ -178,9 +197,10 @@ private[layout] final class LayoutMember(
     exchange.abandon(LayoutMember.operationOf(id), cause)
   }
 
-  def reduce(command: LayoutCommand.Reduce): CompletableFuture[ReductionResult] = {
-    exchange.announce(command.id, MessageSerializer.write(command))
-    reducer.join().ended(command.id)
+  def reduce(command: LayoutCommand.Reduce): CompletableFuture[(ReductionResult, BitSet)] = {
+    val placed = command.copy(placement = command.placement.orElse(Some(reducer.join().advisedPlacement)))
+    exchange.announce(command.id, MessageSerializer.write(placed))
+    reducer.join().ended(command.id).thenApply(_ -> reducer.join().endedAtDeputies(command.id).get)
   }
 
   def release(command: LayoutCommand.Release): Unit = exchange.announce(command.id, MessageSerializer.write(command))
@@ -194,13 +214,14 @@ private[layout] final class LayoutMember(
 
   def waitingForMemory: Array[Int] = reducer.join().waitingForMemory
 
-  def busyNanos: Long = reducer.join().busyNanos
+  def load: MemberLoad = reducer.join().load
 
-  def locate(set: SurvivorSet): SurvivorLocation = SurvivorLocation(set, open.members, assignment)
+  def advise(atDeputies: BitSet): Unit = reducer.join().advise(atDeputies)
 
-  def keeps(reduction: Long): Boolean = !exchange.isBroken && builtReducer.exists(_.keeps(reduction))
+  def locate(set: SurvivorSet): Option[SurvivorLocation] =
+    survivorsAssignment(set.reduction).filterNot(_ => exchange.isBroken).map(SurvivorLocation(set, open.members, _))
 
-  def holds(shard: Int): Boolean = reducer.isDone && assignment.owner(shard) == open.self
+  def holds(reduction: Long, shard: Int): Boolean = survivorsAssignment(reduction).exists(_.owner(shard) == open.self)
 
   def hasFiles: Boolean = storage.hasFiles || added.values.exists(_.storage.hasFiles)
 
@@ -235,6 +256,21 @@ private[layout] final class LayoutMember(
   private def builtReducer: Option[SemiJoinReducer] =
     Option.when(reducer.isDone && !reducer.isCompletedExceptionally)(reducer.join())
 
+  private def survivorsAssignment(reduction: Long): Option[ShardAssignment] =
+    builtReducer.flatMap(_.survivorsAssignment(reduction).toScala)
+
+  private def newTable(
+      id: Int,
+      spec: LayoutSpec,
+      tables: Seq[TableScan],
+      atDeputies: BitSet,
+      threads: PriorityThreadPool): LayoutMember.AddedTable = {
+    val (own, scans) = (newStorage(), new LayoutMember.Scans(tables, base.settings, workspace))
+    val builder =
+      new LayoutBuilder(LayoutMember.operationOf(id), spec, holders.placing(atDeputies), exchange, threads, own, scans)
+    added.getOrElseUpdate(id, new LayoutMember.AddedTable(builder, own))
+  }
+
   private def releaseOnFailure(reduction: Long, outcome: CompletableFuture[_]): Unit =
     outcome.whenComplete { (_, thrown) =>
       for (failure <- Option(thrown).map(ExceptionUtils.getRootCause) if !failure.isInstanceOf[CancellationException]) {
@@ -259,12 +295,12 @@ private[layout] final class LayoutMember(
 
   /** A row with a null in its key meets no other, and is left out. */
   private def rowsByBucket(reduction: Long, key: CountedKey): Array[Long] = {
-    val (counts, layout) = (new Array[Long](key.buckets), reducer.join().layout)
+    val counts = new Array[Long](key.buckets)
     for {
-      place <- 0 until layout.places
+      shard <- reducer.join().endedShards(reduction).toArray
       rows <- reducer
         .join()
-        .survivors(reduction, key.atom, layout.shardAt(place), KeySelection.ALL, key.columns)
+        .survivors(reduction, key.atom, shard, KeySelection.ALL, key.columns)
         .asScala
     } {
       val words = base.settings.applyTo(KeyWords.of(key.word, rows))
@@ -286,7 +322,9 @@ private[layout] final class LayoutMember(
     created
   }
 
-  private def assignment = open.assignment
+  private def holders = open.holders
+
+  private def assignment = holders.owners
 
   private def describe(builder: LayoutBuilder, built: CompletableFuture[LocalLayout], storage: LayoutStorage)(
       keep: LocalLayout => Unit) =

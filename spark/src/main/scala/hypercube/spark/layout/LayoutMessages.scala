@@ -2,8 +2,8 @@ package hypercube.spark.layout
 
 import java.util.BitSet
 
-import hypercube.core.layout.{FactColumn, KeySelection, LayoutSpec, LocalLayout, ShardAssignment}
-import hypercube.core.reduce.ReductionPlan
+import hypercube.core.layout.{FactColumn, KeySelection, LayoutSpec, LocalLayout, ShardAssignment, ShardHolders}
+import hypercube.core.reduce.{ReductionPlacement, ReductionPlan}
 import hypercube.spark.runtime.codegen.SessionSettings
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.hypercube.PeerAddress
@@ -20,14 +20,12 @@ object LayoutCommand {
    * Makes the executor a member. Every member must have answered before any is told to build.
    *
    * @param heapBytes the most of its heap that the layout may hold
-   * @param deputies by shard, the member that backs up the survivors of covering queries
    * @param predecessor the generation that it inherits from, unless this executor has nothing of that
    */
   final case class Open(
       self: Int,
       members: Seq[PeerAddress],
-      assignment: ShardAssignment,
-      deputies: Array[Int],
+      holders: ShardHolders,
       heapBytes: Long,
       predecessor: Option[Int])
       extends LayoutCommand
@@ -71,6 +69,8 @@ object LayoutCommand {
    * @param starts for those of the carried or attached tables that are of use
    * @param inherited the shards that their owners have from the predecessor
    * @param shipped those that other members have from it
+   * @param fromSpares those of both kinds that are taken from its spares
+   * @param keptSpares the shards that their deputies have from it
    * @param waves in how many parts each copy is built
    * @param isInBackground whether queries on other layouts are meant to go on meanwhile
    */
@@ -80,6 +80,8 @@ object LayoutCommand {
       starts: Map[Int, TableStart],
       inherited: BitSet,
       shipped: BitSet,
+      fromSpares: BitSet,
+      keptSpares: BitSet,
       workingBytes: Long,
       settings: SessionSettings,
       waves: Int,
@@ -95,8 +97,22 @@ object LayoutCommand {
    */
   final case class InheritCovers(id: Long, reductions: Array[Long], sources: Array[Int]) extends LayoutCommand
 
-  /** Answered with the nanoseconds that the member's threads have spent on passes. */
-  case object BusyTime extends LayoutCommand
+  /** Answered with the member's `MemberLoad`. */
+  case object Load extends LayoutCommand
+
+  /** Goes to every member, and says which shards had best be with their deputies. */
+  final case class Advise(atDeputies: BitSet) extends LayoutCommand
+
+  /**
+   * Goes to every member, which sends its shards to their deputies. Answered with the digests of all that it is the deputy of, and
+   * the bytes that it has sent. Those are held as a table is, until they are dropped.
+   *
+   * @param present the shards that their deputies have already
+   */
+  final case class SendSpares(id: Int, present: BitSet) extends LayoutCommand
+
+  /** Goes to every member, which keeps those shards beyond their dropping. Answered with all that it holds on the heap. */
+  final case class KeepSpares(id: Int) extends LayoutCommand
 
   /** Says that a large layout will soon be built. It is for no generation in particular. */
   case object WarmUp extends LayoutCommand
@@ -105,24 +121,26 @@ object LayoutCommand {
   case object CountWaiting extends LayoutCommand
 
   /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
-  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
+  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan, atDeputies: BitSet) extends LayoutCommand
 
   /**
    * Goes to every member, which computes one more column. Answered with a `MadeFact`, and all that it holds on the heap.
    *
    * @param id names its steps in the exchange, and is taken from the reductions' numbers
    */
-  final case class MakeFact(id: Long, definition: FactColumn.Definition) extends LayoutCommand
+  final case class MakeFact(id: Long, definition: FactColumn.Definition, isForSpares: Boolean) extends LayoutCommand
 
   /** Goes to every member. It also stops a table that is still being laid out. */
   final case class DropTable(id: Int) extends LayoutCommand
 
   /**
-   * Goes to one member, which tells the others. Answered with the reduction's result.
+   * Goes to one member, which tells the others. Answered with the reduction's result, and the shards that it left with their deputies.
    *
    * @param addedTables those that the plan numbers on from the layout's own
+   * @param placement if it has none, that member chooses one
    */
-  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int]) extends LayoutCommand
+  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int], placement: Option[ReductionPlacement])
+      extends LayoutCommand
 
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand

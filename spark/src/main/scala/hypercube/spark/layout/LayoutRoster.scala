@@ -40,7 +40,7 @@ private[layout] final class LayoutRoster(runtime: DriverRuntime, shards: Int) {
 
   /** Waits for the members to say how long their passes took. Returns whether, twice in a row, shards should move. */
   def measure(generation: LayoutGeneration): Boolean = {
-    val now = generation.busyNanos().get()
+    val now = generation.loads().get().map(_.busyNanos)
     synchronized {
       val before = measured.filter(_.generation == generation.id)
       val spent = before.fold(now)(last => now.lazyZip(last.busyNanos).map(_ - _))

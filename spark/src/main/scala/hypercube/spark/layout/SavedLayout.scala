@@ -39,12 +39,8 @@ private[layout] final class SavedLayout private (
   }
 
   /** It leaves every shard where it is, if none is missing. */
-  def assignment(members: Seq[String], speeds: Seq[Double]): ShardAssignment = {
-    val holders = holdersAmong(members)
-    val held = members.indices.map(member => holders.count(_ == member).toDouble)
-    val isWhole = !holders.contains(ShardAssignment.NOBODY) && held.forall(_ > 0)
-    ShardAssignment.balanced(holders, (if (isWhole) held else speeds).toArray)
-  }
+  def assignment(members: Seq[String], speeds: Seq[Double]): ShardAssignment =
+    ShardAssignment.leaving(holdersAmong(members), speeds.toArray)
 
   /** By shard, the executor that has most of its rows, or of those the one that has been given fewest shards. */
   private def holdersAmong(executors: Seq[String]): Array[Int] = {

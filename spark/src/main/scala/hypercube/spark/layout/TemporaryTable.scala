@@ -15,12 +15,14 @@ import org.apache.spark.rdd.RDD
  * dropped whenever nobody uses it.
  *
  * @param rows cannot change, and can be read without a task. So the table is the same in each generation
+ * @param placement that of every reduction that reads it, since it has no spares
  * @param lineage stores the same rows again if those are lost
  */
 private[spark] final class TemporaryTable(
     val layout: ClusterLayout,
     val copies: TableCopies,
     val rows: RDD[ColumnarRows],
+    private[layout] val placement: FixedPlacement,
     val lineage: Option[StageLineage] = None) {
   private val added = mutable.Map.empty[LayoutGeneration, (Int, CompletableFuture[AddedTable])]
   private var users = 0
@@ -51,7 +53,7 @@ private[spark] final class TemporaryTable(
       val payer = lineage.filter(_ => hasMoved)
       payer.foreach(_.charge(movedRows))
       hasMoved = true
-      generation.add(copies, rows, isCharged = payer.isDefined)
+      generation.add(copies, rows, placement, isCharged = payer.isDefined)
     }
     added.filterInPlace { case (known, (_, table)) => !known.isLost && !table.isCompletedExceptionally }
     if (users == 0) CompletableFuture.failedFuture(new CancellationException("The query has ended"))

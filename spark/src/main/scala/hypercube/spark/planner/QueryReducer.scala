@@ -251,6 +251,7 @@ private[spark] final class QueryReducer(
     val built = reportLayout(layout, generation)
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
     generation.reportFactsTo(listener)
+    generation.reportSparesTo(listener)
     val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty && planner.atoms.nonEmpty)
     val cover = covers.flatMap(_.coverFor(linked).toScala)
     val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)

@@ -45,9 +45,16 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   /** What the cells on each of those may hold, beside its layouts. */
   def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
-    val byOwner = layoutBytes.values.groupMapReduce(_._1)(_._2.getOrElse(executor, 0L))(_ max _)
-    ExecutorRuntime.storedBytes(bytes) - byOwner.values.sum.min(ExecutorRuntime.layoutBytes(bytes))
+    ExecutorRuntime.storedBytes(bytes) - layoutBytesOn(executor).min(ExecutorRuntime.layoutBytes(bytes))
   }
+
+  /** What layouts may yet take of each of those heaps, if they may have no more than so much in all. */
+  def memoryForLayouts(mostBytes: Long): Map[String, Long] = executorMemory.transform { (executor, bytes) =>
+    ExecutorRuntime.layoutBytes(bytes).min(mostBytes) - layoutBytesOn(executor)
+  }
+
+  private def layoutBytesOn(executor: String): Long =
+    layoutBytes.values.groupMapReduce(_._1)(_._2.getOrElse(executor, 0L))(_ max _).values.sum
 
   /** What the executors' disks have free, if each is to take as much as the fullest can. */
   def freeScratchBytes: Long = {

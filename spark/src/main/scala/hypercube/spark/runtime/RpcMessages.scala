@@ -83,7 +83,7 @@ object DriverRequest {
   final case class SurvivorsUnreadable(survivors: SurvivorSet, executor: String, reason: String) extends DriverRequest
 
   /** For a reader that cannot reach the shard's owner. Answered with the blocks that the owner would have sent. */
-  final case class RelaySurvivors(survivors: SurvivorSet, shard: Int) extends DriverRequest
+  final case class RelaySurvivors(survivors: SurvivorSet, shard: Int, executor: String) extends DriverRequest
 
   /** Asks leave to fetch so many rows that are best read where they lie. Answered with a failure if they cannot be afforded. */
   final case class ChargeShards(atom: Int, keys: KeySelection, shards: Seq[Int], rows: Long) extends DriverRequest

@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.layout.{LocalLayout, TableSample}
 import hypercube.spark.layout.{
   ClusterLayout,
+  FixedPlacement,
   LaidOutTable,
   LayoutDefinition,
   LayoutDesigner,
@@ -74,7 +75,9 @@ private[spark] object QueryTables {
     staying.foreach(_._1.keepInPlace())
     val notes = staying.map { case (_, own) => f"${counted(own.table)}%,d computed rows are joined where they lie." }
     val own = QueryTables(layout.definition, generation.tables, Nil, notes, staying.nonEmpty)
-    val computed = moving.iterator.map { case (stage, copies) => temporary(stage, copies, layout, listener) }
+    val known = appended ++ laidOut.synchronized(moving.flatMap(own => laidOut.getOrElse(own._1, Nil)))
+    lazy val placement = known.find(_.layout eq layout).fold(generation.spares.fixNow())(_.placement)
+    val computed = moving.iterator.map { case (stage, copies) => temporary(stage, copies, layout, placement, listener) }
     (appended.iterator ++ computed).foldLeft(own) { (tables, table) =>
       val kind = if (table.copies.table.isComputed) "computed" else "appended"
       val (use, lease) = (table.use(), new ScratchLease)
@@ -97,14 +100,19 @@ private[spark] object QueryTables {
     }
   }
 
-  private def temporary(shared: SharedSubplan, wanted: TableCopies, layout: ClusterLayout, listener: QueryListener) = {
+  private def temporary(
+      shared: SharedSubplan,
+      wanted: TableCopies,
+      layout: ClusterLayout,
+      placement: FixedPlacement,
+      listener: QueryListener) = {
     val rows = shared.rows(listener)
     val copies = wanted.copy(table = TableSnapshot(wanted.table.id, rows.rows)(wanted.table.columns, None))
     laidOut.synchronized {
       val known = laidOut.getOrElse(shared, Nil)
-      known.find(table => (table.layout eq layout) && table.copies.serves(copies)).getOrElse {
+      known.find(table => (table.placement eq placement) && table.copies.serves(copies)).getOrElse {
         listener.ledger.holdToLimit(rows.rows * copies.keys.size)
-        laidOut(shared) = new TemporaryTable(layout, copies, rows, shared.lineage) :: known
+        laidOut(shared) = new TemporaryTable(layout, copies, rows, placement, shared.lineage) :: known
         laidOut(shared).head
       }
     }

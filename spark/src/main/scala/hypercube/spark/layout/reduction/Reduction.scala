@@ -1,15 +1,25 @@
 package hypercube.spark.layout.reduction
 
 import java.util.concurrent.{CompletableFuture, CompletionException}
+import java.util.concurrent.atomic.AtomicReference
 
+import hypercube.core.layout.ShardAssignment
 import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
-import hypercube.spark.layout.{AddedTable, ClusterLayout, LayoutGeneration, LayoutLostException, TemporaryTable}
+import hypercube.spark.layout.{
+  AddedTable,
+  ClusterLayout,
+  FixedPlacement,
+  LayoutGeneration,
+  LayoutLostException,
+  TemporaryTable
+}
 import hypercube.spark.layout.facts.LayoutFact
 import hypercube.spark.ledger.LayoutBudget
 
 /**
  * A reduction that has ended on one generation of a layout, whose members hold its survivors.
  *
+ * @param assignment which members those are
  * @param ofCover what its covering query left, if that was reduced for it and not for an earlier query
  * @param tables the temporary ones that it has read
  */
@@ -17,6 +27,7 @@ private[reduction] final case class ReductionRun(
     generation: LayoutGeneration,
     id: Long,
     result: ReductionResult,
+    assignment: ShardAssignment,
     ofCover: Option[ReductionResult],
     tables: Seq[AddedTable])
 
@@ -36,6 +47,9 @@ private[spark] final class Reduction(
     val temporary: Seq[TemporaryTable],
     facts: Seq[LayoutFact]) {
   private var current: Option[Attempt] = None
+
+  /** A plan's tasks go to where the first run left the survivors, so a later one leaves them there too. */
+  private val placement = new AtomicReference(temporary.headOption.map(_.placement))
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
     private val holds = temporary.map(_.use()) :+ layout.use(hasPriority)
@@ -58,9 +72,12 @@ private[spark] final class Reduction(
       CompletableFuture
         .allOf(Seq.concat[CompletableFuture[_]](tables, facts.map(_.on(built))): _*)
         .thenCompose[ReductionRun] { _ =>
-          val (id, result) = built.reduce(whole, tables.map(_.join().id))
+          val (id, result) = built.reduce(whole, tables.map(_.join().id), placement.get)
           released.thenRun(() => built.release(id))
-          result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover, tables.map(_.join())))
+          result.thenApply[ReductionRun] { case (left, assignment) =>
+            placement.updateAndGet(_.orElse(Some(FixedPlacement.of(built.executors, assignment))))
+            ReductionRun(built, id, left, assignment, ofCover, tables.map(_.join()))
+          }
         }
     }
 

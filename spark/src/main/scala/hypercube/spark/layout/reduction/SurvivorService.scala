@@ -8,7 +8,7 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.report.{JoinReport, RetryBudgetExhaustedException}
-import hypercube.spark.layout.{LayoutCost, LayoutGeneration, SurvivorLocation}
+import hypercube.spark.layout.{LayoutCost, LayoutGeneration, SurvivorLocation, SurvivorSet}
 import hypercube.spark.ledger.{FetchReason, LayoutBudget, QueryListener, Work}
 import hypercube.spark.runtime.{DriverRequest, FailureReply, MessageSerializer, RequestHandler}
 
@@ -132,7 +132,10 @@ private[spark] final class SurvivorService(val reduction: Reduction, first: Redu
   }
 
   private def locationIn(run: ReductionRun, atom: Int) =
-    run.generation.locate(run.id, atom, columns(atom))
+    SurvivorLocation(
+      SurvivorSet(run.generation.id, run.id, atom, columns(atom)),
+      run.generation.members,
+      run.assignment)
 }
 
 private[spark] object SurvivorService {

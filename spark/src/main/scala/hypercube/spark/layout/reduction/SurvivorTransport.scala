@@ -40,9 +40,9 @@ private[spark] final class SurvivorTransport(runtime: ExecutorRuntime) {
         .exceptionallyComposeAsync(_ => fromOwners(location, shards), runtime.waitingThreads)
     }
 
-  /** Serves as a relay. */
+  /** Serves as a relay. It fails if this member has yet to learn where the survivors are. */
   def gather(set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
-    fromOwners(runtime.layouts.member(set.generation).locate(set), shards)
+    fromOwners(runtime.layouts.locate(set).get, shards)
       .thenApply(MessageSerializer.write(_))
 
   /** Serves as the shards' owner. */
@@ -74,13 +74,14 @@ private[spark] final class SurvivorTransport(runtime: ExecutorRuntime) {
     else {
       peers
         .ask(owner, PeerRequest.PackSurvivors(set, shards))
-        .exceptionallyAsync(_ => fromDriver(set, shards), runtime.waitingThreads)
+        .exceptionallyAsync(_ => fromDriver(owner, set, shards), runtime.waitingThreads)
     }
 
   /** One shard at a time, so that the driver holds little. */
-  private def fromDriver(set: SurvivorSet, shards: Array[Int]): PeerAnswer = {
+  private def fromDriver(owner: PeerAddress, set: SurvivorSet, shards: Array[Int]): PeerAnswer = {
     val bytes =
-      shards.flatMap(shard => runtime.ask[Array[Byte]](set.generation, DriverRequest.RelaySurvivors(set, shard)))
+      shards.flatMap(shard =>
+        runtime.ask[Array[Byte]](set.generation, DriverRequest.RelaySurvivors(set, shard, owner.executor)))
     PeerAnswer(bytes, 2L * bytes.length)
   }
 }

@@ -26,7 +26,7 @@ private[spark] final class Survivors private[spark] (
     onSent: Long => Unit) {
   private val handler = runtime.scheduler.newShuffleId()
   private val columns = planner.atoms.indices.map(planner.columns)
-  private val assignment = run.generation.assignment
+  private val assignment = run.assignment
 
   private[spark] val service = new SurvivorService(reduction, run, columns)
 

@@ -1,0 +1,180 @@
+package hypercube.spark.layout
+
+import java.util.BitSet
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.atomic.AtomicReference
+
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.layout.{LocalLayout, MemberLoad, ShardBalancer}
+import hypercube.spark.ledger.QueryListener
+import hypercube.spark.runtime.DriverRuntime
+import org.apache.spark.SparkContext
+import org.slf4j.LoggerFactory
+
+/**
+ * The spare copies of one generation's shards. It has them sent to the deputies in the background, and then tells the members about
+ * once a second which holder of each shard would end a pass sooner. Nothing waits for either, and a spare is used only if it has
+ * its owner's digest.
+ *
+ * @param cores by member
+ */
+private[layout] final class SpareShards(
+    runtime: DriverRuntime,
+    definition: LayoutDefinition,
+    generation: LayoutGeneration,
+    calls: MemberCalls,
+    placement: ShardPlacement,
+    cores: Seq[Int]) {
+  import SpareShards._
+
+  private val holders = placement.holders
+  private val shards = definition.spec.shards
+  private val balancer = new ShardBalancer(holders, cores.toArray)
+  private val unreported = new AtomicReference(Option.empty[UnreportedTables.Cost])
+
+  @volatile private var present = placement.keptSpares
+  @volatile private var advised = new BitSet
+  @volatile private var maySend = false
+  @volatile private var isSending = false
+  @volatile private var hasFailed = false
+  @volatile private var nextLog = Deadline.now
+  private var tendedUntil = Option.empty[Deadline]
+
+  /** The shards whose deputies have them. */
+  def available: BitSet = present
+
+  /** Whether they are there or will come, so that no shard need move for a member's speed. */
+  def areExpected: Boolean =
+    isSending || present.cardinality == shards || isPlanned && !hasFailed && haveRoom
+
+  /** Whether deputies are to get the facts too. */
+  def isPlanned: Boolean = definition.hasRoomForSpares && cores.size > 1
+
+  /** Those of the available spares that are on the given executors. */
+  def heldBy(executorOf: Int => Option[String]): BitSet = {
+    val held = new BitSet
+    present.stream.forEach { shard =>
+      held.set(shard, executorOf(shard).contains(placement.members(holders.deputy(shard)).executor))
+    }
+    held
+  }
+
+  /** The placement that is best at the moment, to be kept. */
+  def fixNow(): FixedPlacement = FixedPlacement.of(generation.executors, holders.placing(advised))
+
+  /**
+   * Goes on for so long, unless it is told again.
+   *
+   * @param mayTakeRoom whether no other layout is about to need the heaps
+   */
+  def tendFor(time: FiniteDuration, mayTakeRoom: Boolean): Unit = if (isPlanned) {
+    maySend = mayTakeRoom
+    val wasIdle = synchronized(
+      try tendedUntil.isEmpty
+      finally tendedUntil = Some(time.fromNow))
+    if (wasIdle) tend()
+  }
+
+  /** Charges the query for sending them, unless another has been. */
+  def reportTo(query: QueryListener): Unit =
+    unreported.getAndSet(None).foreach(cost => query.sent(cost.rows, cost.networkBytes))
+
+  private def tend(): Unit = MemberCalls
+    .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
+    .thenAcceptAsync { loads =>
+      if (isDue(loads)) send()
+      val best = balancer.balance(loads.asJava, present)
+      if (best != advised) calls.askEach[Unit](_ => LayoutCommand.Advise(best))
+      advised = best
+      if (nextLog.isOverdue() && !present.isEmpty) logShares(loads)
+    }
+    .whenCompleteAsync(
+      (_, _) => {
+        val goesOn = synchronized {
+          tendedUntil = tendedUntil.filter(_.hasTimeLeft() && !generation.isLost)
+          tendedUntil.isDefined
+        }
+        if (goesOn) tend()
+      },
+      CompletableFuture.delayedExecutor(Pause.toMillis, TimeUnit.MILLISECONDS)
+    )
+
+  private def missing: Seq[Int] = (0 until shards).filterNot(present.get)
+
+  private def missingRows: Long = missing.map(generation.shardDigests(_).rows).sum
+
+  /** Once passes have cost as much as the sending will, so that a layout which is hardly used, or soon replaced, sends none. */
+  private def isDue(loads: Seq[MemberLoad]): Boolean =
+    maySend && !isSending && !hasFailed && missing.nonEmpty &&
+      loads.map(_.busyNanos).sum >= SendingNanosPerRow * missingRows && haveRoom
+
+  private def haveRoom: Boolean = {
+    val free = runtime.memoryForLayouts(definition.heapBytes)
+    missing.groupBy(holders.deputy).forall { case (member, own) =>
+      generation.bytes / shards * own.size <= free.getOrElse(placement.members(member).executor, 0L)
+    }
+  }
+
+  /** They are built as a temporary table is, and kept only if all have come whole. */
+  private def send(): Unit = {
+    val (start, rows, count, shipment) = (Deadline.now, missingRows, missing.size, generation.openTable())
+    isSending = true
+    MemberCalls
+      .all(calls.askEach[(Seq[LocalLayout.ShardDigest], Long)](_ => LayoutCommand.SendSpares(shipment, present)))
+      .thenCompose { arrived =>
+        unreported.set(Some(UnreportedTables.Cost(rows, arrived.map(_._2).sum)))
+        if (arrived.flatMap(_._1).sortBy(_.shard) != generation.shardDigests)
+          throw new IllegalStateException("A spare copy differs from its shard")
+        MemberCalls.all(calls.askEach[Long](_ => LayoutCommand.KeepSpares(shipment)))
+      }
+      .whenComplete { (heapBytes, failure) =>
+        if (failure == null) {
+          generation.account(generation.id, heapBytes)
+          present = everyShard(shards)
+          val seconds = (Deadline.now - start).toUnit(SECONDS)
+          log.info(
+            f"Generation ${generation.id} of a layout sent $count spare shards of $rows%,d rows in $seconds%.2f s")
+        } else if (!generation.isLost) log.warn(s"A layout has no spare shards: ${failure.getMessage}")
+        hasFailed = failure != null
+        isSending = false
+        generation.drop(shipment)
+      }
+  }
+
+  private def logShares(loads: Seq[MemberLoad]): Unit = if (!advised.isEmpty) {
+    nextLog = LogPause.fromNow
+    def describe(member: Int) =
+      f"${placement.members(member).executor} ${balancer.speed(member)}%.2f, ${balancer.shards(member)}, " +
+        f"${loads(member).queuedNanos / 1e9 / cores(member)}%.1f s"
+    val bySpeed = cores.indices.sortBy(balancer.speed)
+    log.info(s"${advised.cardinality} shards are with their deputies. Speed, shards and queue of the slowest executors: " +
+      s"${bySpeed.take(LoggedMembers).map(describe).mkString("; ")}. Of the median one: " +
+      s"${describe(bySpeed(cores.size / 2))}. Of the longest queue: ${describe(cores.indices.maxBy(loads(_).queuedNanos))}")
+  }
+}
+
+private[layout] object SpareShards {
+  private val LeastRowsSetting = "spark.hypercube.leastRowsForSpares"
+
+  /** A smaller layout's passes are too short to wait for anybody, and a lost part of it is built again in a second or two. */
+  private val DefaultLeastRows = 10000000L
+
+  private val SendingNanosPerRow = 20L
+  private val Pause = 1.second
+  private val LogPause = 5.seconds
+  private val LoggedMembers = 3
+  private val log = LoggerFactory.getLogger(classOf[SpareShards])
+
+  /** Whether a layout is to have them. They get no room in files, and none that the layout's own columns could use. */
+  def fit(context: SparkContext, tables: Seq[LaidOutTable], room: LayoutRoom): Boolean =
+    room.cluster.executors > 1 && 2 * LayoutSize.of(tables).bytes <= room.heapBytes &&
+      tables.map(_.movedRows).sum >= context.getConf.getLong(LeastRowsSetting, DefaultLeastRows)
+
+  def everyShard(shards: Int): BitSet = {
+    val all = new BitSet
+    all.set(0, shards)
+    all
+  }
+}
