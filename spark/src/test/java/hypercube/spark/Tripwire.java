@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSession;
 
 /**
@@ -23,7 +24,9 @@ record Tripwire(String folder, String caller, Effect effect) implements Runnable
         /** Whoever comes here waits until the test {@linkplain #release releases} it. */
         WAIT,
         /** Whoever comes here keeps a core busy for some milliseconds. */
-        SLOW_DOWN
+        SLOW_DOWN,
+        /** The first executor to come here does so each time, and the others pass. */
+        LAG
     }
 
     Tripwire(Path folder, Class<?> caller, Effect effect) {
@@ -68,10 +71,24 @@ record Tripwire(String folder, String caller, Effect effect) implements Runnable
             case WAIT -> {
                 while (!new File(folder, "released").exists() && wasReached()) LockSupport.parkNanos(SLOW_NANOS);
             }
-            case SLOW_DOWN -> {
-                for (long end = System.nanoTime() + SLOW_NANOS; System.nanoTime() < end; ) Thread.onSpinWait();
+            case SLOW_DOWN -> spin();
+            case LAG -> {
+                if (isFirst) create(lagMark(SparkEnv.get().executorId()));
+                if (lags(SparkEnv.get().executorId())) spin();
             }
         }
+    }
+
+    boolean lags(String executor) {
+        return new File(folder, lagMark(executor)).exists();
+    }
+
+    private static String lagMark(String executor) {
+        return "lagging-" + executor;
+    }
+
+    private static void spin() {
+        for (long end = System.nanoTime() + SLOW_NANOS; System.nanoTime() < end; ) Thread.onSpinWait();
     }
 
     private boolean isCalledByCaller() {

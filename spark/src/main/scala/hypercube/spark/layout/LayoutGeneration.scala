@@ -101,6 +101,9 @@ private[spark] final class LayoutGeneration(
   /** The shards' owners. */
   def assignment: ShardAssignment = placement.assignment
 
+  /** Which holder would get each shard of a reduction that began now. */
+  def advisedAssignment: ShardAssignment = spares.best
+
   /** Once it is built. */
   private[layout] def spares: SpareShards = spareShards
 

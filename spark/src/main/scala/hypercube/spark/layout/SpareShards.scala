@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.layout.{LocalLayout, MemberLoad, ShardBalancer}
+import hypercube.core.layout.{LocalLayout, MemberLoad, ShardAssignment, ShardBalancer}
 import hypercube.spark.ledger.QueryListener
 import hypercube.spark.runtime.DriverRuntime
 import org.apache.spark.SparkContext
@@ -61,8 +61,8 @@ private[layout] final class SpareShards(
     held
   }
 
-  /** The placement that is best at the moment, to be kept. */
-  def fixNow(): FixedPlacement = FixedPlacement.of(generation.executors, holders.placing(advised))
+  /** The placement that is best at the moment. */
+  def best: ShardAssignment = holders.placing(advised)
 
   /**
    * Goes on for so long, unless it is told again.
@@ -85,9 +85,9 @@ private[layout] final class SpareShards(
     .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
     .thenAcceptAsync { loads =>
       if (isDue(loads)) send()
-      val best = balancer.balance(loads.asJava, present)
-      if (best != advised) calls.askEach[Unit](_ => LayoutCommand.Advise(best))
-      advised = best
+      val atDeputies = balancer.balance(loads.asJava, present)
+      if (atDeputies != advised) calls.askEach[Unit](_ => LayoutCommand.Advise(atDeputies))
+      advised = atDeputies
       if (nextLog.isOverdue() && !present.isEmpty) logShares(loads)
     }
     .whenCompleteAsync(
