@@ -105,10 +105,13 @@ private[layout] final class SpareShards(
 
   private def missingRows: Long = missing.map(generation.shardDigests(_).rows).sum
 
-  /** Once passes have cost as much as the sending will, so that a layout which is hardly used, or soon replaced, sends none. */
+  /**
+   * Once passes have cost as much as the sending will, so that a layout which is hardly used, or soon replaced, sends none. One that
+   * has had spares gets the missing ones at once.
+   */
   private def isDue(loads: Seq[MemberLoad]): Boolean =
     maySend && !isSending && !hasFailed && missing.nonEmpty &&
-      loads.map(_.busyNanos).sum >= SendingNanosPerRow * missingRows && haveRoom
+      (!present.isEmpty || loads.map(_.busyNanos).sum >= SendingNanosPerRow * missingRows) && haveRoom
 
   private def haveRoom: Boolean = {
     val free = runtime.memoryForLayouts(definition.heapBytes)
