@@ -50,6 +50,7 @@ COMMON_STEPS = (*LOADING_STEPS, "night", "census", "sample")
 STEPS = (*COMMON_STEPS, *LAST_STEPS)
 SECONDS_BETWEEN_COPIES = 30
 SECONDS_TO_FETCH = 20
+SECONDS_FOR_LAST_WORKERS = 20
 TRIANGLE_FIELDS = ("rows", "seconds", "cells", "estimated_rows", "shuffled_rows", "worker_rows_max", "worker_rows_mean")
 
 
@@ -151,8 +152,10 @@ class LargeRun:
 
     def await_cluster(self) -> None:
         loaders = self.record.recall("loading-nodes") if self.options.cold else None
-        self.cluster.await_workers(self.options.least_workers, set(loaders or ()))
-        if "out" not in self.facts:
+        is_before_night = "out" not in self.facts
+        grace_seconds = SECONDS_FOR_LAST_WORKERS if is_before_night else 0
+        self.cluster.await_workers(self.options.least_workers, grace_seconds, set(loaders or ()))
+        if is_before_night:
             self.record.add(machines=self.cluster.machines, cores=self.cluster.cores, secure=bool(self.cluster.trust))
 
     def run_night(self) -> None:

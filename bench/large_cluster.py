@@ -14,7 +14,6 @@ from cluster_files import ClusterFiles
 from engine import Engine
 
 PROBLEMS_SHOWN = 10
-SECONDS_FOR_LAST_WORKERS = 20
 
 
 class LargeCluster:
@@ -44,12 +43,12 @@ class LargeCluster:
         with self.admin.limited_to(seconds), self.system.limited_to(seconds), self.files.limited_to(seconds):
             yield
 
-    def await_workers(self, least: int | None, old_nodes: set[str]) -> None:
+    def await_workers(self, least: int | None, grace_seconds: float, old_nodes: set[str]) -> None:
         """Waits for a whole cluster that has an executor on every worker, and none of the old nodes.
 
-        With `least`, a ready cluster will do once it has had so many executors for SECONDS_FOR_LAST_WORKERS.
+        With `least`, a ready cluster will do once it has had so many executors for `grace_seconds`.
         """
-        status = self._await_status(least, old_nodes)
+        status = self._await_status(least, grace_seconds, old_nodes)
         self.nodes = nodes_in(status)
         self.machines = len(machines_with("executor", status))
         gateways = ",".join(urlsplit(url).netloc for url in status["gateways"])
@@ -62,17 +61,18 @@ class LargeCluster:
     def nodes_now(self) -> set[str]:
         return nodes_in(self.admin.run("cluster", "status"))
 
-    def _await_status(self, least: int | None, old_nodes: set[str]) -> Any:
+    def _await_status(self, least: int | None, grace_seconds: float, old_nodes: set[str]) -> Any:
         obstacle, had_too_few_at = "It has not answered.", time.monotonic()
         while not self.admin.is_late():
             with contextlib.suppress(SystemExit):  # The log has the cause, and the next look may succeed.
                 status = self.admin.run("cluster", "status")
                 working, workers = (len(machines_with(role, status)) for role in ("executor", "worker"))
                 left_over = sorted(old_nodes & nodes_in(status))
-                if left_over or not (least and status["ready"] and working >= least):
+                has_enough = least and status["ready"] and working >= least and not left_over
+                if not has_enough:
                     had_too_few_at = time.monotonic()
                 is_whole = status["whole"] and working >= max(workers, least or 0) and not left_over
-                if is_whole or time.monotonic() - had_too_few_at > SECONDS_FOR_LAST_WORKERS:
+                if is_whole or (has_enough and time.monotonic() - had_too_few_at >= grace_seconds):
                     return status
                 problems = [f"node {node} has not been restarted" for node in left_over] + status["problems"]
                 obstacle = f"It has {working} of {least or workers} executors. {problems[:PROBLEMS_SHOWN]}"

@@ -289,6 +289,9 @@ In this build a bug kept a night from looking ahead while its layout was built, 
 And how long does each step of the procedure take, above all the sample, which has never ended at full size? One computer has no power to cut, no copying of the build, and no machine with a worker's real share of memory and disk.
 Five workers are the fewest that still have a machine to spare for each block's three copies after the loss.
 
+**A second question.** Do two holders for each shard give the same digest of all rows through a power cut, with a worker's real share of the rows? They have run only among local executors.
+And does a night start sooner if the cluster's warm-up has had a minute?
+
 ## What was not run
 
 The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
