@@ -36,7 +36,8 @@ private[layout] final class SpareShards(
 
   @volatile private var present = placement.keptSpares
   @volatile private var advised = new BitSet
-  @volatile private var maySend = false
+  @volatile private var maySendUntil = Deadline.now
+  @volatile private var busyNanos = 0L
   @volatile private var isSending = false
   @volatile private var hasFailed = false
   @volatile private var nextLog = Deadline.now
@@ -65,12 +66,12 @@ private[layout] final class SpareShards(
   def best: ShardAssignment = holders.placing(advised)
 
   /**
-   * Goes on for so long, unless it is told again.
+   * Goes on for so long, and then for as long as passes run, as they may in a generation that has an heir.
    *
    * @param mayTakeRoom whether no other layout is about to need the heaps
    */
   def tendFor(time: FiniteDuration, mayTakeRoom: Boolean): Unit = if (isPlanned) {
-    maySend = mayTakeRoom
+    maySendUntil = if (mayTakeRoom) time.fromNow else Deadline.now
     val wasIdle = synchronized(
       try tendedUntil.isEmpty
       finally tendedUntil = Some(time.fromNow))
@@ -83,17 +84,20 @@ private[layout] final class SpareShards(
 
   private def tend(): Unit = MemberCalls
     .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
-    .thenAcceptAsync { loads =>
-      if (isDue(loads)) send()
+    .thenApplyAsync[Boolean] { loads =>
+      val before = busyNanos
+      busyNanos = loads.map(_.busyNanos).sum
+      if (isDue) send()
       val atDeputies = balancer.balance(loads.asJava, present)
       if (atDeputies != advised) calls.askEach[Unit](_ => LayoutCommand.Advise(atDeputies))
       advised = atDeputies
       if (nextLog.isOverdue() && !present.isEmpty) logShares(loads)
+      busyNanos > before || loads.exists(_.queuedNanos > 0)
     }
     .whenCompleteAsync(
-      (_, _) => {
+      (isBusy, failure) => {
         val goesOn = synchronized {
-          tendedUntil = tendedUntil.filter(_.hasTimeLeft() && !generation.isLost)
+          tendedUntil = tendedUntil.filter(own => (own.hasTimeLeft() || failure == null && isBusy) && !generation.isLost)
           tendedUntil.isDefined
         }
         if (goesOn) tend()
@@ -109,9 +113,9 @@ private[layout] final class SpareShards(
    * Once passes have cost as much as the sending will, so that a layout which is hardly used, or soon replaced, sends none. One that
    * has had spares gets the missing ones at once.
    */
-  private def isDue(loads: Seq[MemberLoad]): Boolean =
-    maySend && !isSending && !hasFailed && missing.nonEmpty &&
-      (!present.isEmpty || loads.map(_.busyNanos).sum >= SendingNanosPerRow * missingRows) && haveRoom
+  private def isDue: Boolean =
+    maySendUntil.hasTimeLeft() && !isSending && !hasFailed && missing.nonEmpty &&
+      (!present.isEmpty || busyNanos >= SendingNanosPerRow * missingRows) && haveRoom
 
   private def haveRoom: Boolean = {
     val free = runtime.memoryForLayouts(definition.heapBytes)
