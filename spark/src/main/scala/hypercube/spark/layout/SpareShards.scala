@@ -84,7 +84,7 @@ private[layout] final class SpareShards(
 
   private def tend(): Unit = MemberCalls
     .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
-    .thenApplyAsync[Boolean] { loads =>
+    .thenApplyAsync[Boolean] { (loads: Seq[MemberLoad]) =>
       val before = busyNanos
       busyNanos = loads.map(_.busyNanos).sum
       if (isDue) send()
@@ -97,7 +97,8 @@ private[layout] final class SpareShards(
     .whenCompleteAsync(
       (isBusy, failure) => {
         val goesOn = synchronized {
-          tendedUntil = tendedUntil.filter(own => (own.hasTimeLeft() || failure == null && isBusy) && !generation.isLost)
+          tendedUntil =
+            tendedUntil.filter(own => (own.hasTimeLeft() || failure == null && isBusy) && !generation.isLost)
           tendedUntil.isDefined
         }
         if (goesOn) tend()
