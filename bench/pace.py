@@ -9,6 +9,7 @@ import argparse
 import collections
 import contextlib
 import math
+import os
 import shutil
 import signal
 import statistics
@@ -143,12 +144,15 @@ def time_night(system: engine.Engine, queries: Path, out: Path, number: int, opt
         ThreadPoolExecutor() as beside,
         system.limited_to(options.limit),
     ):
+        cpus = {cpu for pid in executors for cpu in os.sched_getaffinity(pid)}
+        start, busy_before = time.time(), uneven.busy_seconds(cpus)
         chores = [beside.submit(readings.take_until, ended) for readings in (work, gateways)]
         chores += [beside.submit(strike_halfway, doomed, "kill", out, ended)] if options.kill else []
         try:
             night = system.run("night", queries, "--out", out, *words)
         finally:
             ended.set()
+        busy = uneven.busy_seconds(cpus) - busy_before
     for chore in chores:
         chore.result()
     died = [process for process in processes if process["pid"] in work.dead | gateways.dead]
@@ -156,8 +160,10 @@ def time_night(system: engine.Engine, queries: Path, out: Path, number: int, opt
         sys.exit(f"During the night, {' and '.join(unplanned)} died.")
     if night["layout_seconds"] > 0.1 * night["seconds"]:
         print(f"  The night waited {night['layout_seconds']:.0f} s for a layout. A longer --warm-up may build it.")
-    speed = statistics.mean(throttle.speed_so_far() for throttle in throttles)
-    return figures_of(night, work, gateways, len(executors) * options.cores) | {"mean speed": speed}
+    return figures_of(night, work, gateways, len(cpus)) | {
+        "other programs' CPU": max(0, busy - work.between(start, time.time())[0]),
+        "mean speed": statistics.mean(throttle.speed_so_far() for throttle in throttles),
+    }
 
 
 class CpuReadings:

@@ -90,3 +90,10 @@ def pin(pid: int, cpus: Collection[int]) -> None:
                 if os.sched_getaffinity(int(thread.name)) != set(cpus):
                     os.sched_setaffinity(int(thread.name), cpus)
                     moved = True
+
+
+def busy_seconds(cpus: Collection[int]) -> float:
+    """What all processes have used of these CPUs so far, interrupts aside."""
+    names = {f"cpu{cpu}" for cpu in cpus}
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return sum(int(ticks) for line in lines if line[0] in names for ticks in line[1:4]) / os.sysconf("SC_CLK_TCK")

@@ -18,6 +18,7 @@ Where the time, memory and rows went, at the commit that each entry names. [Perf
 - [Placement under a simulated host](placement-simulation.md)
 - [Racing DuckDB, and finding where the CPU time goes](racing-duckdb.md)
 - [The ladder of real clusters](the-ladder.md)
+- [A local yardstick for slow machines](the-local-yardstick.md)
 - [Timing the build with narrow indexes](timing-the-narrow-indexes.md)
 - [Joins and stages on nights that nobody has tuned for](unseen-nights.md)
 - [What four withdrawals cost the night](withdrawals.md)
