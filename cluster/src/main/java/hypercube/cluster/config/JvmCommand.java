@@ -39,6 +39,15 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
     private static final List<String> QUICK_COMPILER =
             List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150", "-XX:LoopOptsCount=10");
 
+    /**
+     * TLS uses the processor's own AES and multiplication only from callers that the optimising compiler has compiled, and is
+     * forty times slower until then. It calls them once for a record of 16 KiB, so an executor's high thresholds would last
+     * for gigabytes. See journal/decisions/the-first-result.md.
+     */
+    private static final List<String> EARLY_CIPHERS = List.of(
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005");
+
     static boolean runsOnSpark(DaemonRole role) {
         return List.of(DaemonRole.NODE, DaemonRole.MASTER, DaemonRole.WORKER, DaemonRole.GATEWAY, DaemonRole.EXECUTOR)
                 .contains(role);
@@ -167,6 +176,7 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         }
         if (role == DaemonRole.EXECUTOR) {
             options.addAll(EXECUTOR_COLLECTOR);
+            options.addAll(EARLY_CIPHERS);
         }
         return options;
     }
