@@ -24,7 +24,7 @@ public final class CoverSelector {
     private final Map<CoveringQuery.Form, CoveringQuery> covers = new LinkedHashMap<>();
 
     /**
-     * @param selectivity about what part of its table passes an atom's own filters
+     * @param selectivity about what part of its table passes an atom's own filters. Several threads ask it at once
      * @param limits for the covers' reductions
      * @param isEager whether to cover any two similar queries, whatever it costs
      */
@@ -36,7 +36,7 @@ public final class CoverSelector {
             boolean isEager) {
         this.selectivity = selectivity;
         this.isEager = isEager;
-        batch.stream()
+        batch.parallelStream()
                 .filter(query -> !query.hasBudget() && isCostly(query))
                 .map(CoveringQuery::coreOf)
                 .filter(core -> !core.links().isEmpty())

@@ -45,8 +45,7 @@ final class BatchChecker {
         if (!rest.isEmpty()) {
             engine.expectMore(true);
         }
-        BackgroundThreads.run(engine::startLayout)
-                .exceptionally(leftToTheFirstQuery -> null)
+        startLayout()
                 .completeOnTimeout(null, DESIGN_HEAD_START_SECONDS, TimeUnit.SECONDS)
                 .join();
         return tasks;
@@ -57,8 +56,15 @@ final class BatchChecker {
         var tasks = check(rest, engine.isLocal() ? Math.max(1, PROCESSORS / 3) : CHECKS_AT_ONCE, () -> {});
         if (!rest.isEmpty()) {
             engine.expectMore(false);
+            // The queries that wait for the layout then get the covering queries of the whole batch, and not of its
+            // sample.
+            startLayout();
         }
         return tasks;
+    }
+
+    private CompletableFuture<Void> startLayout() {
+        return BackgroundThreads.run(engine::startLayout).exceptionally(leftToTheNextQuery -> null);
     }
 
     private synchronized void lookAhead() {

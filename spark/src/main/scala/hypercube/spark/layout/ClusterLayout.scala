@@ -217,11 +217,13 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   def reinstate(): Unit = synchronized { isRetired = false }
 
   /** Equal for filters that pass the same rows, as long as they are in use. No other layout has the same number. */
-  def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {
-    if (predicateIds.size > ClusterLayout.RememberedPredicates) predicateIds.remove(predicateIds.keySet.iterator.next())
-    predicateIds.computeIfAbsent(
-      (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings),
-      _ => ClusterLayout.predicates.incrementAndGet())
+  def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = {
+    val key = (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings)
+    predicateIds.synchronized {
+      if (predicateIds.size > ClusterLayout.RememberedPredicates)
+        predicateIds.remove(predicateIds.keySet.iterator.next())
+      predicateIds.computeIfAbsent(key, _ => ClusterLayout.predicates.incrementAndGet())
+    }
   }
 
   /** Counted once for the layout, by the first query that asks. */
