@@ -1,6 +1,8 @@
 package hypercube.spark.layout
 
-import java.util.SplittableRandom
+import java.util.{Comparator, SplittableRandom}
+
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LayoutBuilder
 import hypercube.core.tile.ColumnarRows
@@ -26,13 +28,6 @@ private[layout] final case class TableCensus(rows: Long, bytes: Long, keyBytes: 
     if (rows == 0) this else TableCensus(tableRows, scaled(bytes), keyBytes.transform((_, own) => scaled(own)))
   }
 
-  /** Without the keys that are too rare to matter, of which each addition brings more. */
-  def trimmed: TableCensus = copy(keyBytes = keyBytes.toSeq.sortBy(-_._2).take(TableCensus.KeptKeys).toMap)
-
-  def and(other: TableCensus): TableCensus = TableCensus(
-    rows + other.rows,
-    bytes + other.bytes,
-    other.keyBytes.foldLeft(keyBytes) { case (all, (key, more)) => all.updated(key, all.getOrElse(key, 0L) + more) })
 }
 
 private[layout] object TableCensus {
@@ -45,6 +40,15 @@ private[layout] object TableCensus {
   private val KeptKeys = 4096
 
   private val DrawnRows = 8192
+
+  /** Of all their rows, without the keys that are too rare to matter, of which each part brings more. */
+  def sum(parts: Seq[TableCensus]): TableCensus = {
+    val keyBytes = new java.util.HashMap[(Int, Long), Long]
+    for (part <- parts; (key, bytes) <- part.keyBytes) keyBytes.merge(key, bytes, _ + _)
+    val byBytes: Comparator[((Int, Long), Long)] = (one, other) => java.lang.Long.compare(one._2, other._2)
+    val kept = com.google.common.collect.Ordering.from(byBytes).greatestOf(keyBytes.asScala.iterator.asJava, KeptKeys)
+    TableCensus(parts.map(_.rows).sum, parts.map(_.bytes).sum, kept.asScala.toMap)
+  }
 
   /** @param keys by copy */
   def ofSplit(chunks: Iterator[ColumnarRows], keys: Seq[Expression]): TableCensus = {

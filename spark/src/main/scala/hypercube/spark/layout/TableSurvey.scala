@@ -53,7 +53,7 @@ private[layout] object TableSurvey {
         whole.scan,
         slight.fold(survey.get._1)(_.earlier.sample),
         slight.fold(survey.get._2) { own =>
-          survey.map(_._2).foldLeft(own.earlier.census.scaledTo(own.keptRows))(_.and(_)).trimmed
+          TableCensus.sum(own.earlier.census.scaledTo(own.keptRows) +: survey.map(_._2).toSeq)
         },
         files,
         change.map(_.merge(added.map(_.scan))),
@@ -81,7 +81,7 @@ private[layout] object TableSurvey {
     parts.lazyZip(surveys).map { (part, survey) =>
       val tasks = Seq.fill(survey.getNumPartitions)(replies.next())
       val sample = tasks.flatMap(_._1).foldLeft(TableSample.none(part.copies.columns.size))(_.and(_))
-      sample -> tasks.map(_._2).foldLeft(TableCensus.Empty)(_.and(_)).scaledTo(part.rows)
+      sample -> TableCensus.sum(tasks.map(_._2)).scaledTo(part.rows)
     }
   }
 
