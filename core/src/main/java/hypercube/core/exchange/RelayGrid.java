@@ -26,6 +26,11 @@ public record RelayGrid(int members, int width, boolean hasShortcuts) {
         return width > 1;
     }
 
+    /** Whether each member sends straight to every other, in a step that deals out so many bytes evenly. */
+    public boolean linksAllPairsFor(long bytes) {
+        return !isRelayed() || hasShortcuts && bytes / members / members >= StepInbox.SHORTCUT_BYTES;
+    }
+
     /** Where the last row is short, the one above stands in. */
     public int nextHop(int from, int to) {
         if (shareAColumn(from, to)) {

@@ -9,6 +9,7 @@ import hypercube.spark.runtime.scope.QueryScopes
 import scala.util.{Try, Using}
 
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PeerEndpoint
 
 /**
  * Shortens the two steps of a batch's start for which all its queries wait: the design of the layout, and the choice of the
@@ -18,14 +19,18 @@ private[spark] object BatchLookahead {
 
   /** Over smaller tables there is too little waiting to save. */
   private val LeastRows = 2000000L
+  private val UsualParcelRowBytes = 20
   private val NoGeneration = -1
 
   def beforeDesign(session: SparkSession): Unit = {
     val runtime = DriverRuntime.of(session.sparkContext)
     val joins = LayoutCache.of(session.sparkContext).batchOf(session).toSeq.flatMap(_.joinsSoFar)
     if (areLarge(joins) && runtime.scheduler.executors.nonEmpty) {
-      runtime.greetExecutors()
+      val executors = runtime.greetExecutors().size
       runtime.tellAll(ExecutorCommand.ForLayout(NoGeneration, LayoutCommand.WarmUp))
+      val grid = PeerEndpoint.grid(session.sparkContext.getConf, executors)
+      if (executors > 1 && grid.linksAllPairsFor(mostRows(joins) * UsualParcelRowBytes))
+        runtime.tellAll(ExecutorCommand.ConnectToPeers)
       LayoutDesigner.copies(session, joins)
     }
   }
@@ -53,6 +58,8 @@ private[spark] object BatchLookahead {
           .apart(_ => new LayoutPreview(session, layout, batch.plannedJoins, conf, sampledSplits = 2)))
     }
 
-  private def areLarge(joins: Seq[ScanGraph]): Boolean =
-    joins.exists(_.atoms.map(_.read.table).exists(table => !table.isComputed && table.rows >= LeastRows))
+  private def areLarge(joins: Seq[ScanGraph]): Boolean = mostRows(joins) >= LeastRows
+
+  private def mostRows(joins: Seq[ScanGraph]): Long =
+    joins.iterator.flatMap(_.atoms).map(_.read.table).filterNot(_.isComputed).map(_.rows).maxOption.getOrElse(0L)
 }

@@ -1,11 +1,13 @@
 package hypercube.spark.runtime
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
+import java.util.concurrent.atomic.AtomicBoolean
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.util.Try
 
 import hypercube.core.exchange.{MessageReceipt, RelayGrid}
 import hypercube.spark.exec.grid.TilePiece
@@ -39,6 +41,7 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
   private var opened: Option[PeerEndpoint] = None
   private val silent = new ConcurrentHashMap[(PeerAddress, Class[_]), Deadline]().asScala
   private val list: PeerList = new PeerList(runtime)
+  private val isConnecting = new AtomicBoolean
 
   def address: PeerAddress = if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else endpoint.address
 
@@ -48,6 +51,18 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
   def members(): Vector[PeerAddress] = list.recent()
 
   def grid(members: Int): RelayGrid = PeerEndpoint.grid(env.conf, members)
+
+  /**
+   * Makes the handshakes with all the others, a few at a time, unless another thread is doing so. Each executor begins with
+   * those after it, so that they do not all turn to the same one.
+   */
+  def connectToAll(): Unit = if (!isConnecting.getAndSet(true)) {
+    try {
+      val (before, rest) = members().span(!isHere(_))
+      for (group <- (rest.drop(1) ++ before).grouped(ExecutorPeers.HandshakesAtOnce))
+        Try(CompletableFuture.allOf(group.map(endpoint.connect): _*).get(1, TimeUnit.SECONDS))
+    } finally isConnecting.set(false)
+  }
 
   /** Delivers a message of a layout's exchange. */
   def send(peer: PeerAddress, generation: Int, message: Array[Byte]): CompletableFuture[MessageReceipt] =
@@ -112,5 +127,6 @@ private[runtime] final class ExecutorPeers(env: SparkEnv, runtime: ExecutorRunti
 private[runtime] object ExecutorPeers {
   private val NoLayout = -1
   private val DriversCall: Int = -2
+  private val HandshakesAtOnce = 3
   private val Avoidance = 1.minute
 }

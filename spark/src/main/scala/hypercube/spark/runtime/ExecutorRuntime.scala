@@ -147,6 +147,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case each: ExecutorCommand.ForMembers => layouts.handle(each.generation, each.read(part))
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
+    case ExecutorCommand.ConnectToPeers =>
+      Future(peers.connectToAll())(waitingThreads)
+      Future.successful(Array.emptyByteArray)
     case ExecutorCommand.Measure =>
       def reading = ExecutorReading(
         storage.freeSpace,

@@ -186,6 +186,9 @@ object ExecutorCommand {
   /** Answered with the executor's `PeerAddress`. */
   case object Listen extends ExecutorCommand
 
+  /** Has the executor open a connection to each of the others, in the background. Only speed depends on it. */
+  case object ConnectToPeers extends ExecutorCommand
+
   /** Answered with an [[ExecutorReading]]. */
   case object Measure extends ExecutorCommand
 

@@ -93,6 +93,9 @@ final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => F
     transport.close()
   }
 
+  /** Opens the connection that [[ask]] will use, unless it is open. It never blocks. */
+  def connect(peer: PeerAddress): CompletableFuture[_] = connectionTo(peer).copy()
+
   private def connectionTo(peer: PeerAddress): CompletableFuture[TransportClient] = connections.compute(
     peer,
     (_, known) =>
