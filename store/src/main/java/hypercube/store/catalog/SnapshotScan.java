@@ -208,12 +208,8 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                 cores,
                 SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
-        Function<FileSlice, InternalRow> hidden = hiddenValues();
-        Arrays.setAll(
-                partitions,
-                index -> table.store()
-                        .onDisk(() -> FilePartitions.of(
-                                table.store().snapshots(), index, tasks.get(index), hidden, unchecked)));
+        var described = new FilePartitions(table.store().snapshots(), hiddenValues(), unchecked);
+        Arrays.setAll(partitions, index -> table.store().onDisk(() -> described.of(index, tasks.get(index))));
         return partitions;
     }
 

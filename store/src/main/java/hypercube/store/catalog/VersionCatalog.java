@@ -274,7 +274,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog, SupportsNa
 
     private Optional<VersionPin> choose(SQLConf settings) {
         Optional<VersionPin> pin = pin(settings);
-        pin.ifPresent(chosen -> VersionScope.settle(spark, chosen.version().number()));
+        pin.ifPresent(chosen -> VersionScope.settle(spark, store, chosen.version()));
         return pin;
     }
 

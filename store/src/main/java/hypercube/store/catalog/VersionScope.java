@@ -61,7 +61,7 @@ public final class VersionScope implements AutoCloseable {
 
     /** A plan looks its tables up many times, and the request's own thread asks the disk only for the first. */
     static LoadVersion read(Store store, long number) {
-        Optional<VersionScope> scope = Optional.ofNullable(INNERMOST.get()).filter(own -> !own.isClosed);
+        Optional<VersionScope> scope = current();
         return scope.map(own -> own.versionsRead.get(store))
                 .filter(known -> known.number() == number)
                 .orElseGet(() -> {
@@ -73,10 +73,15 @@ public final class VersionScope implements AutoCloseable {
     }
 
     /** Does nothing unless this thread has a request whose version is still to be chosen. */
-    static void settle(SparkContext spark, long version) {
+    static void settle(SparkContext spark, Store store, LoadVersion pinned) {
         if (UNSETTLED.equals(spark.getLocalProperty(PROPERTY))) {
-            spark.setLocalProperty(PROPERTY, Long.toString(version));
+            spark.setLocalProperty(PROPERTY, Long.toString(pinned.number()));
+            current().ifPresent(own -> own.versionsRead.put(store, pinned));
         }
+    }
+
+    private static Optional<VersionScope> current() {
+        return Optional.ofNullable(INNERMOST.get()).filter(own -> !own.isClosed);
     }
 
     @Override

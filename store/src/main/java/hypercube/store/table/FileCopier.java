@@ -53,12 +53,13 @@ public record FileCopier(SparkSession spark, SnapshotMetadata snapshots) {
                 .verifier()
                 .requireSound(groups.stream().flatMap(List::stream).toList(), stored);
         List<Task> tasks = new ArrayList<>();
+        var partitions = new FilePartitions(snapshots, any -> InternalRow.empty(), unchecked);
         for (List<SnapshotContents.File> group : groups) {
             List<Source> sources = new ArrayList<>();
             for (FileSlice slice : new SnapshotContents(stored, group).slices()) {
                 var whole = List.of(new SplitPlanner.RowGroupRange(slice, slice.start(), slice.end()));
                 sources.add(new Source(
-                        FilePartitions.of(snapshots, tasks.size(), whole, any -> InternalRow.empty(), unchecked),
+                        partitions.of(tasks.size(), whole),
                         snapshots.versionOf(slice),
                         slice.rows(),
                         snapshots.pathOf(slice.file()).toString()));

@@ -15,33 +15,51 @@ import scala.collection.immutable.Map$;
 
 /** Describes a task's row groups to the readers of {@link ParquetReaderFactories}. */
 public final class FilePartitions {
-    private FilePartitions() {}
+    private final SnapshotMetadata snapshots;
+    private final Function<FileSlice, InternalRow> hidden;
+    private final Set<String> unchecked;
+
+    /** What all the ranges of a slice share. They follow each other, and a large table has dozens for each slice. */
+    private record Source(FileSlice slice, InternalRow hidden, SparkPath path, String[] hosts) {}
+
+    private Source latest;
 
     /**
      * @param hidden gives a slice's values of the constant columns
      * @param unchecked the sound files whose checksum files are wrong
      */
-    public static FilePartition of(
-            SnapshotMetadata snapshots,
-            int index,
-            List<SplitPlanner.RowGroupRange> ranges,
-            Function<FileSlice, InternalRow> hidden,
-            Set<String> unchecked)
-            throws IOException {
+    public FilePartitions(SnapshotMetadata snapshots, Function<FileSlice, InternalRow> hidden, Set<String> unchecked) {
+        this.snapshots = snapshots;
+        this.hidden = hidden;
+        this.unchecked = unchecked;
+    }
+
+    public FilePartition of(int index, List<SplitPlanner.RowGroupRange> ranges) throws IOException {
         List<PartitionedFile> files = new ArrayList<>();
         for (SplitPlanner.RowGroupRange range : ranges) {
-            Path path = snapshots.pathOf(range.file());
+            if (latest == null || latest.slice != range.slice()) {
+                latest = sourceOf(range.slice());
+            }
             files.add(new PartitionedFile(
-                    hidden.apply(range.slice()),
-                    SparkPath.fromPath(
-                            unchecked.contains(range.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
+                    latest.hidden,
+                    latest.path,
                     range.start(),
                     range.end() - range.start(),
-                    snapshots.hostsOf(range.file()),
+                    latest.hosts,
                     0,
                     range.file().bytes(),
                     Map$.MODULE$.empty()));
         }
         return new FilePartition(index, files.toArray(PartitionedFile[]::new));
+    }
+
+    private Source sourceOf(FileSlice slice) throws IOException {
+        Path path = snapshots.pathOf(slice.file());
+        return new Source(
+                slice,
+                hidden.apply(slice),
+                SparkPath.fromPath(
+                        unchecked.contains(slice.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
+                snapshots.hostsOf(slice.file()));
     }
 }
