@@ -60,11 +60,11 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     }
 
     @Override
-    public Map<String, String[]> hosts(String folder) throws IOException {
-        Map<String, String[]> hosts = new HashMap<>();
+    public Map<String, BlockHosts> hosts(String folder) throws IOException {
+        Map<String, BlockHosts> hosts = new HashMap<>();
         for (LocatedFileStatus file : ask(hdfs -> RemoteIterators.toList(hdfs.listLocatedStatus(path(folder))))) {
             if (file.getLen() > 0) {
-                hosts.put(file.getPath().getName(), file.getBlockLocations()[0].getHosts());
+                hosts.put(file.getPath().getName(), BlockHosts.of(file.getBlockLocations()));
             }
         }
         return hosts;

@@ -97,7 +97,7 @@ final class LocalDisk implements StoreDisk {
     }
 
     @Override
-    public Map<String, String[]> hosts(String folder) {
+    public Map<String, BlockHosts> hosts(String folder) {
         return Map.of();
     }
 

@@ -80,8 +80,8 @@ public interface StoreDisk {
     /** The entries of a folder; none if it is missing. */
     List<Entry> list(String folder) throws IOException;
 
-    /** For each file of a folder, the machines that can read its start without the network. */
-    Map<String, String[]> hosts(String folder) throws IOException;
+    /** For each file of a folder, the machines that can read each part of it without the network. */
+    Map<String, BlockHosts> hosts(String folder) throws IOException;
 
     /** Makes a folder and its parents, durably. */
     void makeFolder(String folder) throws IOException;

@@ -1,5 +1,8 @@
 package hypercube.store.input;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.files.PartlyListedWrites;
@@ -11,9 +14,11 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -100,13 +105,34 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
 
     /** Called once the files have been read: one that has changed since it was listed may have been read in part. */
     public void requireUnchanged() {
+        Map<Path, FileStatus> relisted = relistCrowdedFolders();
         readEach(listed -> {
-            FileStatus now = ConfirmedReads.read(system, base, () -> system.getFileStatus(listed.getPath()));
+            FileStatus now = relisted.containsKey(listed.getPath())
+                    ? relisted.get(listed.getPath())
+                    : ConfirmedReads.read(system, base, () -> system.getFileStatus(listed.getPath()));
             if (now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime()) {
                 throw ReadErrorClassifier.changed(listed.getPath());
             }
             return now;
         });
+    }
+
+    /** One call to a remote disk then answers for a thousand files. It leaves out a folder that cannot be listed. */
+    private Map<Path, FileStatus> relistCrowdedFolders() {
+        Map<Path, FileStatus> found = new HashMap<>();
+        var counts = files.stream().collect(groupingBy(file -> file.getPath().getParent(), counting()));
+        counts.forEach((folder, count) -> {
+            if (!isLocal(system) && count > REMOTE_FILES_AT_ONCE) {
+                try {
+                    for (FileStatus file : ConfirmedReads.read(system, base, () -> system.listStatus(folder))) {
+                        found.put(file.getPath(), file);
+                    }
+                } catch (IOException leftToEachFile) {
+                    // The failure is then reported with the name of a file.
+                }
+            }
+        });
+        return found;
     }
 
     /** Reads a little of each file. If several are bad, the first in the listing's order is reported. */

@@ -1,5 +1,6 @@
 package hypercube.store.table;
 
+import hypercube.store.disk.BlockHosts;
 import hypercube.store.disk.UncheckedLocalFileSystem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public final class FilePartitions {
     private final Set<String> unchecked;
 
     /** What all the ranges of a slice share. They follow each other, and a large table has dozens for each slice. */
-    private record Source(FileSlice slice, InternalRow hidden, SparkPath path, String[] hosts) {}
+    private record Source(FileSlice slice, InternalRow hidden, SparkPath path, BlockHosts hosts) {}
 
     private Source latest;
 
@@ -45,7 +46,7 @@ public final class FilePartitions {
                     latest.path,
                     range.start(),
                     range.end() - range.start(),
-                    latest.hosts,
+                    latest.hosts.at((range.start() + range.end()) / 2),
                     0,
                     range.file().bytes(),
                     Map$.MODULE$.empty()));

@@ -27,7 +27,7 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage;
  * one is full. New rows share no file with older ones, since their version is not known before it is published.
  */
 final class RollingFileWriter implements DataWriter<InternalRow> {
-    /** Within one HDFS block, so that a whole file is on each machine that has its start. */
+    /** Within one of HDFS's usual blocks, though a cluster of our own has smaller ones. */
     private static final long FILE_BYTES = 120 << 20;
 
     /** A scan that reads versions parses the file's footer once for each of its parts. */

@@ -12,6 +12,7 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.files.JsonMappers;
+import hypercube.store.disk.BlockHosts;
 import hypercube.store.disk.DiskChecksums;
 import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
@@ -79,7 +80,7 @@ public final class SnapshotMetadata {
     /** Those of the snapshots in {@link #contents}, by their names. */
     private final Map<String, FileList> lists = new MapMaker().weakValues().makeMap();
 
-    private final Cache<String, Map<String, String[]>> hosts =
+    private final Cache<String, Map<String, BlockHosts>> hosts =
             CacheBuilder.newBuilder().maximumSize(CACHED_FOLDERS).build();
 
     public SnapshotMetadata(StoreDisk disk, VersionHistory history) {
@@ -258,19 +259,19 @@ public final class SnapshotMetadata {
     }
 
     /** Where the file was when this process first asked. It is only a hint, so it may be stale. */
-    public String[] hostsOf(SnapshotContents.File file) throws IOException {
+    public BlockHosts hostsOf(SnapshotContents.File file) throws IOException {
         Path path = new Path(file.name());
         String folder = path.getParent().toString();
         try {
             // Scans that are planned together wait for one listing.
-            return hosts.get(folder, () -> disk.hosts(folder)).getOrDefault(path.getName(), new String[0]);
+            return hosts.get(folder, () -> disk.hosts(folder)).getOrDefault(path.getName(), BlockHosts.NONE);
         } catch (ExecutionException | UncheckedExecutionException failed) {
             if (!(failed.getCause() instanceof InterruptedIOException)) {
                 Throwables.throwIfUnchecked(failed.getCause());
                 throw (IOException) failed.getCause();
             }
             // The listing may have been another thread's.
-            return disk.hosts(folder).getOrDefault(path.getName(), new String[0]);
+            return disk.hosts(folder).getOrDefault(path.getName(), BlockHosts.NONE);
         }
     }
 
