@@ -1,25 +1,23 @@
 package hypercube.gateway.warmup;
 
-import com.sun.jna.Function;
-import com.sun.jna.NativeLibrary;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.ObjectName;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import sun.misc.Unsafe;
 
 /**
  * The memory behind this JVM's heap. Linux supplies a page when it is first written, and a virtual machine may have to ask
  * its host for it, which halves the speed of a first layout. {@code -XX:+AlwaysPreTouch} would hold up the JVM's start for
- * as long. See journal/decisions/warming-up.md.
+ * as long. {@code madvise} holds a lock that the process needs for each new thread and for its compilers' memory. See
+ * journal/decisions/the-first-result.md.
  */
 final class HeapPages {
-    /** Faults pages in as a write would, and changes no byte. Linux has it since 5.14. */
-    private static final int MADV_POPULATE_WRITE = 23;
-
-    /** No thread of the process can map memory during a call. */
-    private static final long BYTES_AT_ONCE = 4 << 20;
+    private static final long BYTES_BETWEEN_LOOKS = 4 << 20;
 
     /** A generation's line has its first address, and the end of what is committed. The young one comes first. */
     private static final Pattern GENERATION = Pattern.compile("total .*\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)");
@@ -27,25 +25,37 @@ final class HeapPages {
     private HeapPages() {}
 
     /**
-     * Gives the heap its pages while the machine has room, beside whatever else runs. Returns their bytes, which are 0 if the
-     * kernel cannot.
+     * Gives the heap its pages while the machine has room, beside whatever else runs. It adds 0 to a word of each atomically,
+     * which changes no byte and loses no other thread's write. Returns their bytes, which are 0 unless the heap is fixed.
      */
-    static long populate(BooleanSupplier hasRoom) throws JMException {
-        Function madvise = NativeLibrary.getProcess().getFunction("madvise");
+    static long populate(BooleanSupplier hasRoom) throws JMException, IllegalAccessException {
+        if (!isFixed()) {
+            return 0;
+        }
+        var memory = (Unsafe) FieldUtils.readStaticField(Unsafe.class, "theUnsafe", true);
+        int pageBytes = memory.pageSize();
         long populated = 0;
         for (MatchResult generation : GENERATION.matcher(describe()).results().toList()) {
             long end = Long.parseLong(generation.group(2), 16);
-            for (long at = Long.parseLong(generation.group(1), 16);
-                    at < end && hasRoom.getAsBoolean();
-                    at += BYTES_AT_ONCE) {
-                long bytes = Math.min(BYTES_AT_ONCE, end - at);
-                if (madvise.invokeInt(new Object[] {at, bytes, MADV_POPULATE_WRITE}) != 0) {
-                    break;
+            for (long at = Long.parseLong(generation.group(1), 16); at < end && hasRoom.getAsBoolean(); ) {
+                for (long stop = Math.min(end, at + BYTES_BETWEEN_LOOKS); at < stop; at += pageBytes) {
+                    memory.getAndAddInt(null, at, 0);
+                    populated += pageBytes;
                 }
-                populated += bytes;
             }
         }
         return populated;
+    }
+
+    /** Whether no part of the heap is ever given back, as in a cluster's executors. Writing to such a part would end the JVM. */
+    private static boolean isFixed() {
+        return option("UseParallelGC").equals("true") && option("MinHeapSize").equals(option("MaxHeapSize"));
+    }
+
+    private static String option(String name) {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption(name)
+                .getValue();
     }
 
     private static String describe() throws JMException {

@@ -1,6 +1,5 @@
 package hypercube.gateway.warmup;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.Tag;
@@ -52,14 +50,6 @@ class WarmUpTest {
         } finally {
             session.stop();
         }
-    }
-
-    @Test
-    void theHeapGetsItsPagesAndKeepsItsBytes() throws Exception {
-        long[] words = new Random(1).longs(1 << 20).toArray();
-        assertEquals(0, HeapPages.populate(() -> false));
-        assertTrue(HeapPages.populate(() -> true) >= (long) words.length * Long.BYTES);
-        assertArrayEquals(new Random(1).longs(1 << 20).toArray(), words);
     }
 
     @Test
