@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.error.CodedException;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSOpsCountStatistics;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,9 +29,10 @@ class CrowdedFolderTest {
             }
             var listing = FileListing.of(cluster.getURI() + "/day", settings);
 
-            long before = hdfs.getStorageStatistics().getLong("readOps");
+            var calls = FileSystem.getGlobalStorageStatistics().get(DFSOpsCountStatistics.NAME);
+            long before = calls.getLong("op_get_file_status") + calls.getLong("op_list_status");
             listing.requireUnchanged();
-            assertEquals(1, hdfs.getStorageStatistics().getLong("readOps") - before);
+            assertEquals(before + 1, calls.getLong("op_get_file_status") + calls.getLong("op_list_status"));
 
             hdfs.delete(new Path("/day/71.csv"), false);
             assertTrue(assertThrows(CodedException.class, listing::requireUnchanged)
