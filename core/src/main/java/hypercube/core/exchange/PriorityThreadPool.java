@@ -12,12 +12,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
  * selective query does not wait behind the passes of a large one. No work is put back beyond a point, and there the
  * oldest goes first, so that long operations end one by one and not all at the last. Work that many queries wait for
- * has an earlier such point. See journal/decisions/long-reductions.md.
+ * has an earlier such point. A batch's reductions go straight there unless they are quick, so that a loss finds few of them
+ * half done. See journal/decisions/long-reductions.md.
  */
 public final class PriorityThreadPool implements AutoCloseable {
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
@@ -27,6 +29,9 @@ public final class PriorityThreadPool implements AutoCloseable {
 
     /** Above the mean of a night's queries, on an executor that has its full share of rows. */
     private static final long LONG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An eighth of that mean. */
+    private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private record Piece(long servedNanos, long account, long arrival, Runnable work) implements Runnable {
         @Override
@@ -52,12 +57,11 @@ public final class PriorityThreadPool implements AutoCloseable {
     public final class Account {
         private final AtomicLong servedNanos = new AtomicLong();
         private final long number = arrivals.incrementAndGet();
-        private final long mostCountedNanos;
-        private final long headStartNanos;
+        private final LongUnaryOperator counted;
 
-        private Account(long mostCountedNanos, long headStartNanos) {
-            this.headStartNanos = headStartNanos;
-            this.mostCountedNanos = mostCountedNanos;
+        /** @param counted gives its place in the queue, by the time that it has had */
+        private Account(LongUnaryOperator counted) {
+            this.counted = counted;
         }
 
         /** Runs the pieces side by side. After a failure it starts no more, and ends once those under way have. */
@@ -68,7 +72,7 @@ public final class PriorityThreadPool implements AutoCloseable {
             var done = new CompletableFuture<Void>();
             var left = new AtomicInteger(pieces);
             var failure = new AtomicReference<Throwable>();
-            long served = Math.min(servedNanos.get() - headStartNanos, mostCountedNanos);
+            long served = counted.applyAsLong(servedNanos.get());
             for (int index = 0; index < pieces; index++) {
                 int piece = index;
                 threads.execute(new Piece(served, number, arrivals.incrementAndGet(), () -> {
@@ -105,17 +109,22 @@ public final class PriorityThreadPool implements AutoCloseable {
     }
 
     public Account newAccount() {
-        return new Account(LONG_NANOS, 0);
+        return new Account(served -> Math.min(served, LONG_NANOS));
+    }
+
+    /** For a reduction of a batch, where only the end of all matters. */
+    public Account newBatchAccount() {
+        return new Account(served -> served < QUICK_NANOS ? served : LONG_NANOS);
     }
 
     /** For a query that somebody is waiting for. As long as it is selective, it goes before all of a batch's. */
     public Account newInteractiveAccount() {
-        return new Account(LONG_NANOS, SHARED_NANOS);
+        return new Account(served -> Math.min(served - SHARED_NANOS, LONG_NANOS));
     }
 
     /** For work that many queries wait for. */
     public Account newSharedAccount() {
-        return new Account(SHARED_NANOS, 0);
+        return new Account(served -> Math.min(served, SHARED_NANOS));
     }
 
     @Override

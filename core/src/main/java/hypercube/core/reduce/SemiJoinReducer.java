@@ -355,7 +355,7 @@ public final class SemiJoinReducer {
             this.plan = plan;
             this.threads = plan.limits().coversOthers()
                     ? pool.newSharedAccount()
-                    : plan.limits().isInteractive() ? pool.newInteractiveAccount() : pool.newAccount();
+                    : plan.limits().isInteractive() ? pool.newInteractiveAccount() : pool.newBatchAccount();
             this.planner = new PassPlanner(plan);
             this.forecast = new RowMemoryForecast(plan);
             this.loans = memory.new Loans(exchange.self() == 0, workingBytes, forecast.mostBytes());

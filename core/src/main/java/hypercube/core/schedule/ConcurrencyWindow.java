@@ -19,7 +19,7 @@ final class ConcurrencyWindow {
      */
     int size(int cores) {
         int least = Math.min(cores + 4, 32 + cores / 16);
-        int most = Math.min(2 * cores + 16, Math.min(64 + cores / 4, 128 + cores / 24));
+        int most = Math.min(2 * cores + 16, Math.min(64 + cores / 4, 128 + cores / 12));
         return Math.max(least, Math.min(size, most));
     }
 

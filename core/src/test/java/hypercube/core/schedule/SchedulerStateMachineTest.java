@@ -138,7 +138,7 @@ class SchedulerStateMachineTest {
         batch(new BatchTerms("night", Optional.empty(), OptionalInt.empty()), many(2000));
         assertEquals(157, started().size());
         pass(10);
-        assertEquals(211, started().size());
+        assertEquals(294, started().size());
     }
 
     @Test
@@ -152,7 +152,7 @@ class SchedulerStateMachineTest {
         assertEquals(157, started().size());
         driverLoad = 0.5;
         pass(10);
-        assertEquals(211, started().size());
+        assertEquals(294, started().size());
     }
 
     @Test
