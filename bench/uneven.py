@@ -37,7 +37,7 @@ class Speeds:
         self._speeds: list[tuple[float, ...]] = []
         while (now := min(ends)) < HORIZON_SECONDS:
             part = ends.index(now)
-            successor = rng.choice([machine for machine in range(machines) if machine not in players])
+            successor = rng.choice(sorted(set(range(machines)).difference(players)))
             if (before := players[part]) is not None:
                 speeds[before] = 1.0
             players[part], speeds[successor] = successor, rng.uniform(*parts[part])
