@@ -81,6 +81,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [A machine that returns with an empty or an old disk](returning-machines.md)
 - [Rounding a fold](rounding-a-fold.md)
 - [Long reductions, and the end of a night](long-reductions.md)
+- [The night's end: the longest work first, and what a result costs](the-nights-end.md)
 - [One ledger for the rows that a query moves](row-ledger.md)
 - [Probes on clusters](probes-on-clusters.md)
 - [The rows that have a figure of their own](rows-outside-the-estimate.md)
