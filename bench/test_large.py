@@ -1,15 +1,21 @@
 """The parts of a large run that need no cluster."""
 
 import json
+import lzma
 import subprocess
 import sys
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
 
 import engine
 import large
+import large_cluster
 import monitor
 import phases
+import series
 import usage
 from large_record import LargeRecord
 
@@ -113,3 +119,58 @@ def test_a_phase_says_when_the_machines_finished_what_they_did_and_why_the_last_
     shares = {name: share for name, share in phase["cores_until_nine_tenths"].items() if share}
     assert shares == {"computing": 0.25, "collector": 0.225, "stolen": 0.075, "idle": 0.45}
     assert phase["last_machines"][0] == {"work_over_mean": 1, "stolen": 0.6}
+
+
+def test_the_series_has_each_second_of_each_machine_and_nothing_where_it_was_silent(tmp_path: Path) -> None:
+    idle = dict.fromkeys(("time", "seconds", "cores", *monitor.COUNTERS, *monitor.LEVELS), 0) | {"cores": 4}
+    lines = [
+        idle | {"time": 101.5, "seconds": 2, "busy_s": 8, "runnable": 12},
+        idle | {"time": 103, "seconds": 1.5, "busy_s": 3, "stolen_s": 3, "runnable": 2},
+    ]
+    (tmp_path / "lost").mkdir()
+    rows = [idle, *(map(str, line.values()) for line in lines)]
+    (tmp_path / "lost" / monitor.FILE).write_text("\n".join(",".join(row) for row in rows))
+
+    series.write(tmp_path / "series", tmp_path, start=100, seconds=3.5)
+    header, busy, stolen, _, _, runnable, _ = lzma.decompress((tmp_path / "series").read_bytes()).decode().split()
+    assert header == "machine,figure,0,1,2,3"
+    assert busy == "lost,busy_percent,100,75,50,"
+    assert stolen == "lost,stolen_percent,0,25,50,"
+    assert runnable == "lost,runnable_threads,12,7,2,"
+
+
+def status_with(executors: int, last_pid: int) -> dict[str, Any]:
+    """Of three workers. The last one's node has `last_pid`."""
+    pids = {"m1": 2, "m2": 2, "m3": last_pid}
+    roles = {"node": 3, "worker": 3, "executor": executors}
+    processes = [{"role": role, "machine": m, "pid": pids[m]} for role, n in roles.items() for m in list(pids)[:n]]
+    return {"ready": True, "whole": True, "problems": [], "processes": processes, "gateways": []}
+
+
+@pytest.mark.parametrize(
+    ("least", "grace_seconds", "looks", "accepted"),
+    [
+        (None, 0, [(2, 2), (3, 1), (3, 2)], 2),
+        (2, 0, [(1, 2), (2, 1), (2, 2), (3, 2)], 2),
+        (2, 20, [(2, 2), (2, 2), (3, 2)], 2),
+        (2, 2, [(1, 2), (2, 2), (1, 2), (2, 2), (2, 2), (3, 2)], 4),
+    ],
+)
+def test_a_run_waits_for_every_restart_and_a_while_for_the_last_executors(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    least: int | None,
+    grace_seconds: int,
+    looks: list[tuple[int, int]],
+    accepted: int,
+) -> None:
+    """There is one look each second. The node that loaded the tables had the pid 1."""
+    slept: list[float] = []
+    monkeypatch.setattr(large_cluster, "time", SimpleNamespace(sleep=slept.append, monotonic=lambda: sum(slept)))
+    (tmp_path / "cluster.conf").write_text(GOOD_FILE)
+    cluster = large_cluster.LargeCluster(tmp_path / "cluster.conf", tmp_path, [])
+    monkeypatch.setattr(cluster.admin, "run", lambda *_: status_with(*looks[len(slept)]))
+    monkeypatch.setattr(cluster.system, "shell", lambda _: [{"cores": 8, "machines": 1}])
+
+    cluster.await_workers(least, grace_seconds, {"m3 1"})
+    assert len(slept) == accepted

@@ -292,6 +292,20 @@ Five workers are the fewest that still have a machine to spare for each block's 
 **A second question.** Do two holders for each shard give the same digest of all rows through a power cut, with a worker's real share of the rows? They have run only among local executors.
 And does a night start sooner if the cluster's warm-up has had a minute?
 
+| `41d8a4f0`, cold, secure, 120 million transfers, 2,000 queries | |
+|---|---|
+| The night, with a power cut at 147 s | **203 s.** The append took 18, and the executors were 53% busy |
+| Answers | A part of 1,112 was compared exactly, and 888 were held against lower bounds. None was wrong, and no query failed or ran twice |
+| The most that a query shuffled, over its estimate | 1.49995 |
+| Starting the machines; the first start of the nodes; generating; loading; the restart; the sample, s | 65; 41; 53; 32; 29; 50 |
+| The check | 430 CPU-seconds, in 7.6 GB |
+
+**It all holds.** The night began as soon as the cluster was whole, and the warm-up's first round ran until 46 s into it.
+The sample now lists the results' files three times in place of four, and makes its two scans at once. It had taken over 90 s on 8 machines, but the two ways were not timed on one cluster.
+
+**The second question has no answer.** At `40d4c792` the benchmark's own machine lost 3 of its 8 cores to its host, and a command that takes 2 s took 16. Our time limit ran out while the tables were being generated.
+That machine had needed 23 s to unpack the build, against about 5, so the coordinators are now timed at that before a run begins.
+
 ## What was not run
 
 The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
