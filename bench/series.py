@@ -1,4 +1,4 @@
-"""What each machine did in each second of a night, in a file small enough to keep, against which a design can be replayed.
+"""What each machine did in each second of a night, in a small file against which a design can be replayed.
 
 The file is CSV, compressed by xz. It has a line for each machine and figure, and a column for each second since the
 append's start. A cell is empty where the machine's monitor was silent. A machine's speed is busy / (busy + stolen).
