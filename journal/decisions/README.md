@@ -70,6 +70,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
 - [Racks](racks.md)
 - [A lost or slow machine costs its own shards](recovery-by-shard.md)
+- [Two holders for each shard, and reductions that change between them](two-holders.md)
 - [Reduce, then join](reduce-then-join.md)
 - [An exchange that grows as the square root of the cluster](relaying.md)
 - [Charging what Spark fetches again](repeated-fetches.md)

@@ -48,4 +48,4 @@ And a loss stops every reduction in flight, so it costs the most if all the long
 So an operation's counted time now stops at one second of an executor, and among those that have reached it the oldest goes first. Unlike the design above, it changes nothing for quick queries or covering ones, which still go before all of these.
 The mean query took about 0.8 s of each executor there. The price is that an analyst's query waits for older long ones once it has had 1.25 s of each executor.
 
-**Its gain has not been measured,** since fewer machines do not have the fault.
+**Its gain has not been measured,** since fewer machines do not have the fault. A model later showed that a second is too much, and a batch's reductions now [stop counting at a tenth](two-holders.md#a-loss-and-the-second-wrong-guess).
