@@ -319,8 +319,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
   /** Moves shards if other executors should hold them, or the same in other numbers. */
   private def review(serving: LayoutGeneration): Unit = {
     serving.logWaiting()
-    val mayTakeRoom = ClusterLayout.buildingsUnderWay.get == 0 && synchronized(!isRetired)
-    serving.spares.tendFor(ClusterLayout.ReviewPause * 2, mayTakeRoom)
+    tendSparesOf(serving)
     val isUnbalanced = serving.executors.size > 1 && !serving.spares.areExpected && roster.measure(serving)
     val executors = roster.choose(serving.executors)
     if ((isUnbalanced || executors != serving.executors) && !serving.isLost && canBeBuiltOn(soundExecutors)) {
@@ -338,6 +337,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       if (!isUsed) heir.lose("Another generation has taken its place")
     }
   }
+
+  private def tendSparesOf(generation: LayoutGeneration): Unit =
+    generation.spares.tend(() => isInUse, () => ClusterLayout.buildingsUnderWay.get == 0 && synchronized(!isRetired))
 
   private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
     Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
@@ -423,6 +425,8 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       underWay = None
       ClusterLayout.buildingsUnderWay.decrementAndGet()
     }
+    // After shards have moved, the next review may be a minute away.
+    if (predecessor.isDefined) tendSparesOf(generation)
     generation
   }
 }

@@ -2,7 +2,7 @@ package hypercube.spark.layout
 
 import java.util.BitSet
 import java.util.concurrent.{CompletableFuture, TimeUnit}
-import java.util.concurrent.atomic.AtomicReference
+import java.util.concurrent.atomic.{AtomicBoolean, AtomicReference}
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
@@ -33,15 +33,13 @@ private[layout] final class SpareShards(
   private val shards = definition.spec.shards
   private val balancer = new ShardBalancer(holders, cores.toArray)
   private val unreported = new AtomicReference(Option.empty[UnreportedTables.Cost])
+  private val isTended = new AtomicBoolean
 
   @volatile private var present = placement.keptSpares
   @volatile private var advised = new BitSet
-  @volatile private var maySendUntil = Deadline.now
-  @volatile private var busyNanos = 0L
   @volatile private var isSending = false
   @volatile private var hasFailed = false
   @volatile private var nextLog = Deadline.now
-  private var tendedUntil = Option.empty[Deadline]
 
   /** The shards whose deputies have them. */
   def available: BitSet = present
@@ -66,45 +64,33 @@ private[layout] final class SpareShards(
   def best: ShardAssignment = holders.placing(advised)
 
   /**
-   * Goes on for so long, and then for as long as passes run, as they may in a generation that has an heir.
+   * Goes on until the generation has ended or is no longer in use, unless it has begun already.
    *
    * @param mayTakeRoom whether no other layout is about to need the heaps
    */
-  def tendFor(time: FiniteDuration, mayTakeRoom: Boolean): Unit = if (isPlanned) {
-    maySendUntil = if (mayTakeRoom) time.fromNow else Deadline.now
-    val wasIdle = synchronized(
-      try tendedUntil.isEmpty
-      finally tendedUntil = Some(time.fromNow))
-    if (wasIdle) tend()
-  }
+  def tend(isInUse: () => Boolean, mayTakeRoom: () => Boolean): Unit =
+    if (isPlanned && !generation.isLost && !isTended.getAndSet(true)) {
+      tendOnce(mayTakeRoom).whenCompleteAsync(
+        (_, _) => {
+          isTended.set(false)
+          if (isInUse()) tend(isInUse, mayTakeRoom)
+        },
+        CompletableFuture.delayedExecutor(Pause.toMillis, TimeUnit.MILLISECONDS))
+    }
 
   /** Charges the query for sending them, unless another has been. */
   def reportTo(query: QueryListener): Unit =
     unreported.getAndSet(None).foreach(cost => query.sent(cost.rows, cost.networkBytes))
 
-  private def tend(): Unit = MemberCalls
+  private def tendOnce(mayTakeRoom: () => Boolean): CompletableFuture[Void] = MemberCalls
     .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
-    .thenApplyAsync[Boolean] { (loads: Seq[MemberLoad]) =>
-      val before = busyNanos
-      busyNanos = loads.map(_.busyNanos).sum
-      if (isDue) send()
+    .thenAcceptAsync { loads =>
+      if (isDue(loads) && mayTakeRoom()) send()
       val atDeputies = balancer.balance(loads.asJava, present)
       if (atDeputies != advised) calls.askEach[Unit](_ => LayoutCommand.Advise(atDeputies))
       advised = atDeputies
       if (nextLog.isOverdue() && !present.isEmpty) logShares(loads)
-      busyNanos > before || loads.exists(_.queuedNanos > 0)
     }
-    .whenCompleteAsync(
-      (isBusy, failure) => {
-        val goesOn = synchronized {
-          tendedUntil =
-            tendedUntil.filter(own => (own.hasTimeLeft() || failure == null && isBusy) && !generation.isLost)
-          tendedUntil.isDefined
-        }
-        if (goesOn) tend()
-      },
-      CompletableFuture.delayedExecutor(Pause.toMillis, TimeUnit.MILLISECONDS)
-    )
 
   private def missing: Seq[Int] = (0 until shards).filterNot(present.get)
 
@@ -114,9 +100,9 @@ private[layout] final class SpareShards(
    * Once passes have cost as much as the sending will, so that a layout which is hardly used, or soon replaced, sends none. One that
    * has had spares gets the missing ones at once.
    */
-  private def isDue: Boolean =
-    maySendUntil.hasTimeLeft() && !isSending && !hasFailed && missing.nonEmpty &&
-      (!present.isEmpty || busyNanos >= SendingNanosPerRow * missingRows) && haveRoom
+  private def isDue(loads: Seq[MemberLoad]): Boolean =
+    !isSending && !hasFailed && missing.nonEmpty &&
+      (!present.isEmpty || loads.map(_.busyNanos).sum >= SendingNanosPerRow * missingRows) && haveRoom
 
   private def haveRoom: Boolean = {
     val free = runtime.memoryForLayouts(definition.heapBytes)
