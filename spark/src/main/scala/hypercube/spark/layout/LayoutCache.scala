@@ -218,7 +218,11 @@ private[spark] final class LayoutCache private (private val runtime: DriverRunti
     displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
     val (used, idle) = layouts.filter(other => (other ne wanted) && !other.lacksRoom).partition(isHeld)
     val ranked = wanted :: used ::: idle.sortBy(!_.isInUse)
-    val sizes = ranked.inits.toSeq.init.map(together => LayoutDefinition.bytesOf(together.map(_.definition)))
+    // Spares take only the room that the placed layouts leave, but a new layout finds that room taken.
+    def spareBytes(of: Seq[ClusterLayout]) =
+      if (layouts.contains(wanted)) 0 else of.flatMap(_.ready).map(_.spares.bytes).sum
+    val sizes = ranked.inits.toSeq.init.map(together =>
+      LayoutDefinition.bytesOf(together.map(_.definition)) + spareBytes(together))
     def within(bytes: Long) = sizes.count(_ <= bytes)
     val withFiles = if (mayUseFiles) within(capacity.layoutBytes).min(1 + used.size) else 0
     val (kept, dropped) = ranked.splitAt(within(capacity.heapBytes).max(withFiles).min(LayoutCache.MostLayouts).max(1))

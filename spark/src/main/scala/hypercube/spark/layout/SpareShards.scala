@@ -2,7 +2,7 @@ package hypercube.spark.layout
 
 import java.util.BitSet
 import java.util.concurrent.{CompletableFuture, TimeUnit}
-import java.util.concurrent.atomic.{AtomicBoolean, AtomicReference}
+import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong}
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
@@ -32,7 +32,8 @@ private[layout] final class SpareShards(
   private val holders = placement.holders
   private val shards = definition.spec.shards
   private val balancer = new ShardBalancer(holders, cores.toArray)
-  private val unreported = new AtomicReference(Option.empty[UnreportedTables.Cost])
+  private val unreportedRows = new AtomicLong
+  private val unreportedBytes = new AtomicLong
   private val isTended = new AtomicBoolean
 
   @volatile private var present = placement.keptSpares
@@ -43,6 +44,9 @@ private[layout] final class SpareShards(
 
   /** The shards whose deputies have them. */
   def available: BitSet = present
+
+  /** About what those take of the heaps. */
+  def bytes: Long = generation.bytes / shards * present.cardinality
 
   /** Whether they are there or will come, so that no shard need move for a member's speed. */
   def areExpected: Boolean =
@@ -78,9 +82,11 @@ private[layout] final class SpareShards(
         CompletableFuture.delayedExecutor(Pause.toMillis, TimeUnit.MILLISECONDS))
     }
 
-  /** Charges the query for sending them, unless another has been. */
-  def reportTo(query: QueryListener): Unit =
-    unreported.getAndSet(None).foreach(cost => query.sent(cost.rows, cost.networkBytes))
+  /** Charges the query for sending them, unless another has been. The rows count from the start, since a sending may break off. */
+  def reportTo(query: QueryListener): Unit = {
+    val (rows, bytes) = (unreportedRows.getAndSet(0), unreportedBytes.getAndSet(0))
+    if (rows > 0 || bytes > 0) query.sent(rows, bytes)
+  }
 
   private def tendOnce(mayTakeRoom: () => Boolean): CompletableFuture[Void] = MemberCalls
     .all(calls.askEach[MemberLoad](_ => LayoutCommand.Load))
@@ -115,10 +121,11 @@ private[layout] final class SpareShards(
   private def send(): Unit = {
     val (start, rows, count, shipment) = (Deadline.now, missingRows, missing.size, generation.openTable())
     isSending = true
+    unreportedRows.addAndGet(rows)
     MemberCalls
       .all(calls.askEach[(Seq[LocalLayout.ShardDigest], Long)](_ => LayoutCommand.SendSpares(shipment, present)))
       .thenCompose { arrived =>
-        unreported.set(Some(UnreportedTables.Cost(rows, arrived.map(_._2).sum)))
+        unreportedBytes.addAndGet(arrived.map(_._2).sum)
         if (arrived.flatMap(_._1).sortBy(_.shard) != generation.shardDigests)
           throw new IllegalStateException("A spare copy differs from its shard")
         MemberCalls.all(calls.askEach[Long](_ => LayoutCommand.KeepSpares(shipment)))
