@@ -595,6 +595,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors that could never be fetched were computed again without end](wide-survivors-loop.md)
 - [A single cell was sized by the average row](wide-survivors.md)
 - [The store told Spark that wide tables were small](wide-tables-in-sparks-joins.md)
+- [A WITH over the store's tables chose other rows for each reader](with-chooses-twice.md)
 - [A subquery that read the outer row through a WITH failed in its tasks](with-hides-distant-correlation.md)
 - [A written cast was taken for an implicit one](written-cast-taken-for-implicit.md)
 - [A sound file with a wrong `.crc` was refused in a read-only store](wrong-crc-in-read-only-store.md)

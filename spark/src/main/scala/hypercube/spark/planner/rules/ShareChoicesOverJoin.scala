@@ -7,7 +7,8 @@ import hypercube.spark.logical.{
   OptimizerBarrier,
   PlanEquivalence,
   ReadersGuards,
-  Repeatability
+  Repeatability,
+  TableSnapshot
 }
 import hypercube.spark.planner.rules.PlanInputs.mapBelow
 import hypercube.spark.runtime.HypercubeSettings
@@ -35,7 +36,9 @@ import org.apache.spark.sql.hypercube.PlanInternals
  * reader would meet, the joins below the step are left to Spark instead. What is cached is left alone, since Spark would
  * not know it again.
  *
- * In a batch the same is done for each step that [[StageChoice]] takes for a stage.
+ * In a batch the same is done for each step that [[StageChoice]] takes for a stage. Outside one it is done for a choice
+ * among the rows of a store's tables, whose copies disagree once Spark has pruned them differently. Both are left to their
+ * readers if sharing might raise an error.
  *
  * @param query gives the listener of the query that the calling thread works for
  */
@@ -46,8 +49,9 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     val maySplit = written.containsPattern(WINDOW) && RecogniseMultiJoins.appliesTo(written) && isStaged
     val plan = if (maySplit) withLoneRowsSplitOff(written) else written
     def mayShare =
-      (isStaged || hasAJoin(plan)) && stepsOf(plan).exists(step =>
-        chooses(step) || isStaged && (groups(step) || listsPaths(step)))
+      stepsOf(plan).exists(step =>
+        if (isStaged) chooses(step) || groups(step) || listsPaths(step)
+        else chooses(step) && (hasAJoin(plan) || readsASnapshot(plan)))
     if (RecogniseMultiJoins.appliesTo(plan) && mayShare) new Sharing(plan, isStaged).result else plan
   }
 
@@ -74,12 +78,14 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
           val guarded = needingGuards(whole, repeatedIn(whole, isOverABlock), _ => true)
           val rest = if (guarded.isEmpty) whole else replacing(whole, guarded)(leftToSpark)
           if (guarded.nonEmpty) areOverABlock.clear()
-          val shared = if (isStaged) safeStagesIn(rest, Set.empty) else repeatedIn(rest, isOverABlock).keySet
+          val shared = safeStagesIn(rest, Set.empty)
           if (shared.nonEmpty) definingAtLowest(rest, shared) else if (guarded.nonEmpty) rest else written
       }
 
     private def stagesIn(plan: LogicalPlan, refused: Set[Any]): Map[Any, LogicalPlan] = {
-      lazy val worthIt = StageChoice.in(plan, HypercubeSettings.tuning(conf))(keyOf) -- refused
+      lazy val worthIt =
+        if (isStaged) StageChoice.in(plan, HypercubeSettings.tuning(conf))(keyOf) -- refused
+        else stepsOf(plan).filter(choosesFromTables).flatMap(keyOf).toSet -- refused
       repeatedIn(plan, step => keyOf(step).exists(worthIt) || isOverABlock(step))
     }
 
@@ -116,7 +122,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     }
 
     private def isOverABlock(step: LogicalPlan): Boolean =
-      areOverABlock.getOrElseUpdate(keyOf(step), isCandidate(step, isStaged = false) && choosesOverABlock(step))
+      areOverABlock.getOrElseUpdate(keyOf(step), choosesOverAJoin(step) && choosesOverABlock(step))
 
     /** The keys of the steps that can be shared. */
     private def choices(plan: LogicalPlan): Seq[Any] = stepsOf(plan).flatMap(keyOf)
@@ -210,12 +216,20 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
       rollup.copy(output = columns) -> rollup.output.zip(columns)
   }
 
-  /** A step that reads a WITH is shared along with it. */
   private def isCandidate(step: LogicalPlan, isStaged: Boolean): Boolean = {
-    def hasAChoice = if (step.isInstanceOf[WithCTE]) !step.deterministic else chooses(step)
     def mayBeAStage = (groups(step) || step.isInstanceOf[GlobalLimit] || listsPaths(step)) && step.deterministic
-    hasAJoin(step) && hasAChoice || isStaged && mayBeAStage
+    choosesOverAJoin(step) || (if (isStaged) mayBeAStage else choosesFromTables(step))
   }
+
+  /** A step that reads a WITH is shared along with it. */
+  private def choosesOverAJoin(step: LogicalPlan): Boolean =
+    hasAJoin(step) && (if (step.isInstanceOf[WithCTE]) !step.deterministic else chooses(step))
+
+  /** A seeded sample of a table is the same for each scan, and may be large. */
+  private def choosesFromTables(step: LogicalPlan): Boolean =
+    chooses(step) && !step.isInstanceOf[Sample] && step.deterministic && readsASnapshot(step)
+
+  private def readsASnapshot(step: LogicalPlan): Boolean = stepsOf(step).exists(TableSnapshot.of(_).nonEmpty)
 
   private def canBeShared(step: LogicalPlan): Boolean = {
     def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))

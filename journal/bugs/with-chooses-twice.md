@@ -1,0 +1,23 @@
+# A WITH over the store's tables chose other rows for each reader
+
+**Found by.** An independent tester.
+
+**How it showed.** On three executors, `top` was the first 100 accounts by a risk with ties. `SELECT count(*) FROM top WHERE pad IN (SELECT 'p' || id FROM top)` gave 0.
+An `OFFSET` gave 0 too, a `row_number()` 2 and a `max_by` 10. No floating sum was equal to the largest of those sums.
+
+**Cause.** Spark inlines a `WITH` or a view, and prunes each copy for its reader. The copies then share no exchange, and their rows arrive in different orders. We shared such a step only above a block, or in a night.
+[An earlier fix](../decisions/meeting-spark.md#drawing-the-line) kept every such `WITH` from being inlined, and was withdrawn for its new wrong answers and errors.
+
+| Option | |
+|---|---|
+| Break ties by all columns | It computes columns that no reader wants, which may fail, and makes a plain `LIMIT` read its whole table. It does nothing for a sum. Not built |
+| Share such a step in every query | A query without our joins or our tables would no longer keep Spark's plan |
+| **Share it if it reads the store's tables, as a night does** | A night's stages already avoid the earlier faults: they hold only the step and no sort above it, a barrier keeps out filters that draw, and `ReadersGuards` finds new errors |
+
+**Fix.** Outside a night, `ShareChoicesOverJoin` makes a stage of each repeated `LIMIT`, `OFFSET`, window or grouping that may vary and reads a snapshot. A night's plans are as before.
+
+**Test.** `ChoicesFromTablesTest`. Without the fix six of its cases gave the wrong answers above. It also tries the earlier fix's faults: order, a reader's `rand()` and errors.
+
+**Cost.** The step's rows are stored, on two executors, with the columns and groups that any reader wants. A reader of one account therefore waits for the whole window if another reader wants all accounts. That was not timed.
+
+**Left.** A step is not shared if that might raise an error, or if it reads no table of the store. That is the known issue `guarded-choice-made-twice`.
