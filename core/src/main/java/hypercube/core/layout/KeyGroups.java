@@ -70,7 +70,15 @@ public final class KeyGroups implements Serializable {
         keys.gather(groups, 0, count, gathered);
     }
 
-    /** Likewise. A group ends where the next one starts, and that holds for the last one too. */
+    /** Those of the first {@code count} of these rows, which have ordinary keys and are replaced by their groups. */
+    public void keysOfRows(int[] rows, int count, long[] gathered) {
+        for (int at = 0; at < count; at++) {
+            rows[at] = groupOf(rows[at]);
+        }
+        keys(rows, count, gathered);
+    }
+
+    /** Of the first {@code count} of these groups. A group ends where the next one starts, and that holds for the last one too. */
     public void starts(int[] groups, int count, long[] gathered) {
         starts.gather(groups, 0, count, gathered);
     }

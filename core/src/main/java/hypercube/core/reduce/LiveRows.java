@@ -136,6 +136,11 @@ final class LiveRows {
         return RowSets.rank(bits, ranks, row);
     }
 
+    /** As {@link #rank}, also for the shard's end. */
+    int countBelow(int row) {
+        return row < shardRows ? rank(row) : count;
+    }
+
     /** As {@link RowSets#next}. */
     int next(int from, int to) {
         if (list == null) {

@@ -259,23 +259,16 @@ final class ShardReduction implements ShardRevision.Host {
     private void seedMasks(AtomCopy rows, int salt) {
         LiveRows before = live.get(rows);
         KeyGroups groups = shard(rows).groups();
-        int size = shard(rows).size();
-        long[] masks = new long[before.count];
-        int group = -1;
-        for (int index = 0, row = -1; index < masks.length; index++) {
-            row = before.next(row + 1, size);
-            if (group < 0 || row >= groups.end(group)) {
-                group = row < groups.start(groups.ordinary())
-                        ? groups.groupOf(row)
-                        : Math.max(group, groups.ordinary());
-                while (row >= groups.end(group)) {
-                    group++;
-                }
-            }
-            long key = group < groups.ordinary()
-                    ? groups.key(group)
-                    : layout.spec().heavyKeys()[group - groups.ordinary()];
-            masks[index] = 1L << WordHash.route(WordHash.index(key) + salt);
+        int[] seeded = before.rows();
+        long[] masks = new long[seeded.length];
+        int ordinary = before.countBelow(groups.start(groups.ordinary()));
+        groups.keysOfRows(seeded, ordinary, masks);
+        for (int heavy = 0, from = ordinary; heavy < groups.heavy(); heavy++) {
+            int to = before.countBelow(groups.end(groups.ordinary() + heavy));
+            Arrays.fill(masks, from, from = to, layout.spec().heavyKeys()[heavy]);
+        }
+        for (int index = 0; index < masks.length; index++) {
+            masks[index] = 1L << WordHash.route(WordHash.index(masks[index]) + salt);
         }
         live.put(rows, before.withMasks(masks));
     }
