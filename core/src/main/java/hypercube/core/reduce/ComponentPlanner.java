@@ -5,9 +5,12 @@ import hypercube.core.reduce.ShardOperation.AwaitMemory;
 import hypercube.core.reduce.ShardOperation.Count;
 import hypercube.core.reduce.ShardOperation.Scan;
 import hypercube.core.reduce.ShardOperation.SeedMasks;
+import hypercube.core.reduce.ShardOperation.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -146,7 +149,25 @@ final class ComponentPlanner {
         done = before.isEmpty()
                 ? due.stream().<ShardOperation>map(Revision::operation).toList()
                 : List.of();
-        return before.isEmpty() ? done : before;
+        // A budget may end the lap at any link.
+        Stream<Junction> next = Double.isFinite(budgetRows()) ? Stream.empty() : selector.linksAfter(due);
+        return before.isEmpty() ? withTransfers(done, next) : before;
+    }
+
+    /** Sends what these operations leave on to the links that will need it, which spares a pass for each step round a ring. */
+    private List<ShardOperation> withTransfers(List<ShardOperation> operations, Stream<Junction> links) {
+        List<AtomCopy> changed = operations.stream()
+                .flatMap(operation -> operation.changes().stream())
+                .toList();
+        Map<AtomCopy, ShardOperation> byTarget = new LinkedHashMap<>();
+        links.flatMap(link -> link.inner().stream())
+                .flatMap(end -> end.atoms.stream())
+                .filter(wanted -> !changed.contains(wanted))
+                .flatMap(wanted -> changed.stream()
+                        .filter(rows -> rows.atom() == wanted.atom())
+                        .map(rows -> Transfer.towards(rows, wanted.copy())))
+                .forEach(transfer -> byTarget.putIfAbsent(transfer.to(), transfer));
+        return Stream.concat(operations.stream(), byTarget.values().stream()).toList();
     }
 
     private void decide() {
@@ -249,7 +270,8 @@ final class ComponentPlanner {
             return before;
         }
         seeded.add(seeding);
-        return done = List.of(new SeedMasks(component.atoms(), seeds(), seeded.size()));
+        done = List.of(new SeedMasks(component.atoms(), seeds(), seeded.size()));
+        return withTransfers(done, selector.cyclicJunctions());
     }
 
     private List<AtomCopy> seeds() {

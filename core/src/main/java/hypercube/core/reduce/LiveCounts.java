@@ -173,15 +173,14 @@ final class LiveCounts {
         return least(atom, copy -> copy.maskBits);
     }
 
-    /** The next transfer that brings a known atom's best set to this copy. Only the first copy knows all the others. */
+    /** The next transfer that brings a known atom's best set to this copy. */
     Optional<ShardOperation> update(AtomCopy rows) {
         Copy lightest = at(lightest(rows.atom()));
-        Copy first = copies[rows.atom()][0];
         Copy own = at(rows);
         if (own.isKnown && lightest.maskBits >= SHRUNK * own.maskBits && lightest.rows >= SHRUNK * own.rows) {
             return Optional.empty();
         }
-        return Optional.of(new Transfer(lightest.name, lightest == first ? rows.copy() : 0));
+        return Optional.of(Transfer.towards(lightest.name, rows.copy()));
     }
 
     private void learnSample(int atom, int sampled, PassCounts counts) {

@@ -15,9 +15,9 @@ final class Revision {
     /** Telling a copy of so many times the rows that a revision will touch there costs more than it saves. */
     private static final double WORTH_TRANSFERRING = 16;
 
-    /** A guess at which bounds remove most: more of them, or else those with smaller factors and offsets. */
-    static final Comparator<Revision> NARROWEST_FIRST = Comparator.<Revision>comparingLong(
-                    revision -> -revision.bounds().count())
+    /** A guess at which removes most: one whose ends are known, or with more bounds, or with narrower ones. */
+    static final Comparator<Revision> STRICTEST_FIRST = Comparator.comparingLong(Revision::unknownEnds)
+            .thenComparingLong(revision -> -revision.bounds().count())
             .thenComparingDouble(revision ->
                     revision.bounds().mapToDouble(InequalityBound::factor).sum())
             .thenComparingDouble(revision ->
@@ -126,6 +126,12 @@ final class Revision {
                 .mapToLong(
                         end -> atoms(end).stream().mapToLong(counts::heavyKeys).reduce(0, (a, b) -> a | b))
                 .reduce(-1, (a, b) -> a & b);
+    }
+
+    private long unknownEnds() {
+        return ends.stream()
+                .filter(end -> atoms(end).stream().anyMatch(rows -> !counts.isKnown(rows.atom())))
+                .count();
     }
 
     private Stream<InequalityBound> bounds() {

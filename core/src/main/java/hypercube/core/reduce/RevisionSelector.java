@@ -100,8 +100,15 @@ final class RevisionSelector {
                 : shrunkEnds(junction).stream()
                         .filter(end -> !lapCarriesMasks || bringsMasks(end))
                         .toList());
-        // The masks from both ways round must meet at a link. In a hop, each would stay in its own copy.
-        return lapCarriesMasks && ahead.size() == 2 && due.size() > 1 ? due.subList(0, 1) : due;
+        // The two ways round must meet at a link. In a hop, what each has found would stay in its own copy.
+        return graph.isRing() && ahead.size() == 2 && due.size() > 1 ? due.subList(0, 1) : due;
+    }
+
+    /** The links that this lap will still have to revise after these revisions. */
+    Stream<Junction> linksAfter(List<Revision> due) {
+        return liveJunctions()
+                .filter(ahead::contains)
+                .filter(junction -> due.stream().noneMatch(revision -> revision.ends.containsAll(junction.inner())));
     }
 
     /** The link that ended the lap, whose ends have profited by all the others. Empty before that. */
@@ -220,7 +227,7 @@ final class RevisionSelector {
         double least = due.stream().mapToDouble(Revision::cost).min().orElse(0);
         List<Revision> nearly = due.stream()
                 .filter(revision -> revision.cost() <= Math.max(1.5 * least, CHEAP))
-                .sorted(Comparator.comparingDouble(Revision::cost).thenComparing(Revision.NARROWEST_FIRST))
+                .sorted(Comparator.comparingDouble(Revision::cost).thenComparing(Revision.STRICTEST_FIRST))
                 .toList();
         // A costly revision goes alone, since the next then profits by it.
         return least > 10 * CHEAP ? nearly.subList(0, 1) : nearly;

@@ -31,6 +31,11 @@ sealed interface ShardOperation {
 
     /** Tells the twins in another copy which of an atom's rows are live. They hear it, and count, in the next pass. */
     record Transfer(AtomCopy from, int toCopy) implements ShardOperation {
+        /** Only the first copy knows all the others, so the rows may have to go there first. */
+        static Transfer towards(AtomCopy from, int copy) {
+            return new Transfer(from, from.copy() == 0 ? copy : 0);
+        }
+
         AtomCopy to() {
             return new AtomCopy(from.atom(), toCopy);
         }
