@@ -9,6 +9,7 @@ import java.util.Arrays;
 public final class ByteWriter {
     static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LONGEST_NUMBER_BYTES = 10;
+    private static final int LONGEST_GAP_BYTES = 5;
 
     private byte[] bytes;
     private int length;
@@ -29,6 +30,25 @@ public final class ByteWriter {
         }
         bytes[length++] = (byte) value;
         return this;
+    }
+
+    /** Writes a part of an ascending list, as the {@link #number} that each adds to the one before. */
+    public void gaps(int start, int[] ascending, int from, int to) {
+        reserve((to - from) * LONGEST_GAP_BYTES);
+        byte[] own = bytes;
+        int end = length;
+        for (int at = from, last = start; at < to; last = ascending[at++]) {
+            int gap = ascending[at] - last;
+            for (; gap >>> 14 != 0; gap >>>= 7) {
+                own[end++] = (byte) (gap | 128);
+            }
+            // Whether a gap needs a second byte cannot be predicted, so that is always written.
+            int second = 127 - gap >>> 31;
+            own[end] = (byte) (gap & 127 | second << 7);
+            own[end + 1] = (byte) (gap >>> 7);
+            end += 1 + second;
+        }
+        length = end;
     }
 
     /** The sign goes into the lowest bit, so small negative numbers are short too. */

@@ -50,6 +50,11 @@ public final class TwinIndex implements Serializable {
         return firstWords[shard] * Long.SIZE;
     }
 
+    /** By shard and one more, the word of a bitmap of slots at which its section begins. It must not be changed. */
+    public int[] firstWords() {
+        return firstWords;
+    }
+
     /** Replaces each row by its slot. */
     public void toSlots(int[] rows) {
         slotOfRow.lookUp(rows);

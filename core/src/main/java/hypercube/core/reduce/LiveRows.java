@@ -174,17 +174,35 @@ final class LiveRows {
         return filled;
     }
 
-    /** Writes the rows in these words of the bitmap for {@link RowSetCodec}, and returns how many they are. */
-    int write(int fromWord, int toWord, ByteWriter out) {
-        return list == null
-                ? RowSetCodec.write(bits, fromWord, toWord, out)
-                : RowSetCodec.write(list, rank(fromWord * Long.SIZE), rank(toWord * Long.SIZE), fromWord, toWord, out);
+    /** For each of some ascending words of the bitmap, how many live rows come before it. */
+    int[] countsBelow(int[] words) {
+        int[] counts = new int[words.length];
+        for (int at = 0, word = 0, below = 0; list == null && at < words.length; counts[at++] = below) {
+            while (word < words[at]) {
+                below += Long.bitCount(bits[word++]);
+            }
+        }
+        for (int at = 0, below = 0; list != null && at < words.length; counts[at++] = below) {
+            while (below < count && list[below] >>> 6 < words[at]) {
+                below++;
+            }
+        }
+        return counts;
+    }
+
+    /** Writes the rows in these words of the bitmap for {@link RowSetCodec}. They are those with these ranks. */
+    void write(int fromWord, int toWord, int fromRank, int toRank, ByteWriter out) {
+        if (list == null) {
+            RowSetCodec.write(bits, fromWord, toWord, toRank - fromRank, out);
+        } else {
+            RowSetCodec.write(list, fromRank, toRank, fromWord, toWord, out);
+        }
     }
 
     /** For {@link RowSetCodec#decode}. */
     byte[] encode() {
         var out = new ByteWriter();
-        write(0, (shardRows + Long.SIZE - 1) / Long.SIZE, out);
+        write(0, (shardRows + Long.SIZE - 1) / Long.SIZE, 0, count, out);
         return out.toArray();
     }
 

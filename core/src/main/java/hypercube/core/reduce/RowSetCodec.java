@@ -6,53 +6,40 @@ import hypercube.core.tile.RowSets;
 
 /** Writes a stretch of a bitmap as it is where it is dense, and as a list of gaps where it is sparse. */
 final class RowSetCodec {
+    private static final int SPARE_PLACES = 4;
+
     private RowSetCodec() {}
 
-    /** Returns how many bits are set in these words. It writes nothing if there are none. */
-    static int write(long[] bits, int fromWord, int toWord, ByteWriter out) {
-        int count = 0;
-        for (int at = fromWord; at < toWord; at++) {
-            count += Long.bitCount(bits[at]);
+    /** @param count how many bits are set in these words. It writes nothing if there are none */
+    static void write(long[] bits, int fromWord, int toWord, int count, ByteWriter out) {
+        if (!isDense(count, toWord - fromWord)) {
+            // With room to spare, it is filled without a branch for each bit.
+            int[] positions = new int[count + SPARE_PLACES];
+            RowSets.append(bits, fromWord * Long.SIZE, toWord * Long.SIZE, positions, 0);
+            write(positions, 0, count, fromWord, toWord, out);
+            return;
         }
-        if (count == 0) {
-            return 0;
-        }
-        boolean isDense = isDense(count, toWord - fromWord);
-        out.number((long) count << 1 | (isDense ? 1 : 0));
+        out.number((long) count << 1 | 1);
         while (bits[toWord - 1] == 0) {
             toWord--;
         }
-        for (int at = fromWord, last = fromWord * Long.SIZE; at < toWord; at++) {
-            if (isDense) {
-                out.word(bits[at]);
-                continue;
-            }
-            for (long word = bits[at]; word != 0; word &= word - 1) {
-                int position = at * Long.SIZE + Long.numberOfTrailingZeros(word);
-                out.number(position - last);
-                last = position;
-            }
+        for (int at = fromWord; at < toWord; at++) {
+            out.word(bits[at]);
         }
-        return count;
     }
 
     /** The same for a part of an ascending list of the set bits, which all lie in these words. */
-    static int write(int[] positions, int from, int to, int fromWord, int toWord, ByteWriter out) {
-        int last = fromWord * Long.SIZE;
+    static void write(int[] positions, int from, int to, int fromWord, int toWord, ByteWriter out) {
+        int start = fromWord * Long.SIZE;
         if (isDense(to - from, toWord - fromWord)) {
             long[] bits = new long[toWord - fromWord];
             for (int at = from; at < to; at++) {
-                RowSets.add(bits, positions[at] - last);
+                RowSets.add(bits, positions[at] - start);
             }
-            return write(bits, 0, bits.length, out);
+            write(bits, 0, bits.length, to - from, out);
+        } else if (from < to) {
+            out.number((long) (to - from) << 1).gaps(start, positions, from, to);
         }
-        if (from < to) {
-            out.number((long) (to - from) << 1);
-        }
-        for (int at = from; at < to; last = positions[at++]) {
-            out.number(positions[at] - last);
-        }
-        return to - from;
     }
 
     private static boolean isDense(int count, int words) {

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <p>A shard sends a member one message, which has a section for each of that member's shards that it names rows of: its
  * length and place, the slots of the live rows, and then their cycle masks if they have any. A length of 0 ends the message.
- * Nothing is written or visited for a pair of shards without a live row, since a large layout has millions of pairs.
+ * Nothing is written for a pair of shards without a live row, since a large layout has millions of pairs.
  */
 final class TwinMessages {
     /** A message's header, a section's length, place and count, and the last word of its bitmap. */
@@ -45,24 +45,23 @@ final class TwinMessages {
         var message = new ByteWriter();
         var section = new ByteWriter();
         long bytes = 0;
-        int[] targets = targetsByOwner(bySlot, twins, assignment);
-        for (int at = 0; at < targets.length; ) {
-            int member = assignment.owner(targets[at]);
-            message.clear().number(transfer << 1 | (live.masks == null ? 0 : 1)).number(shard);
-            for (; at < targets.length && assignment.owner(targets[at]) == member; at++) {
-                int from = twins.firstSlot(targets[at]);
-                int to = twins.firstSlot(targets[at] + 1);
-                int before = live.masks == null ? 0 : bySlot.rank(from);
-                int count = bySlot.write(from / Long.SIZE, to / Long.SIZE, section.clear());
-                if (live.masks != null) {
-                    MaskCodec.write(bySlot.masks, before, count, section);
+        int[] before = bySlot.countsBelow(twins.firstWords());
+        for (int member = 0; member < assignment.members(); member++) {
+            int headerBytes = message.clear()
+                    .number(transfer << 1 | (live.masks == null ? 0 : 1))
+                    .number(shard)
+                    .length();
+            for (int place = 0; place < assignment.count(member); place++) {
+                int target = assignment.shard(member, place);
+                if (before[target] < before[target + 1]) {
+                    write(bySlot, twins.firstWords(), before, target, section.clear());
+                    message.number(section.length()).number(place).append(section);
                 }
-                message.number(section.length())
-                        .number(assignment.place(targets[at]))
-                        .append(section);
             }
-            outbox.add(member, message.number(0));
-            bytes += message.length();
+            if (message.length() > headerBytes) {
+                outbox.add(member, message.number(0));
+                bytes += message.length();
+            }
         }
         return bytes;
     }
@@ -94,27 +93,12 @@ final class TwinMessages {
         return known == null ? LiveRows.of(shardRows, rows, masks, count) : known.intersect(rows, masks);
     }
 
-    /** The shards that hold the twin of a live row, with each member's together. */
-    private static int[] targetsByOwner(LiveRows bySlot, TwinIndex twins, ShardAssignment assignment) {
-        int[] targets = new int[Math.min(bySlot.count, assignment.shards())];
-        int[] starts = new int[assignment.members() + 1];
-        int count = 0;
-        int end = twins.slots();
-        for (int slot, shard = 0; (slot = bySlot.next(twins.firstSlot(shard), end)) < end; shard++) {
-            while (twins.firstSlot(shard + 1) <= slot) {
-                shard++;
-            }
-            targets[count++] = shard;
-            starts[assignment.owner(shard) + 1]++;
+    /** @param before by target, how many of the live rows have earlier slots than its own */
+    private static void write(LiveRows bySlot, int[] firstWords, int[] before, int target, ByteWriter section) {
+        bySlot.write(firstWords[target], firstWords[target + 1], before[target], before[target + 1], section);
+        if (bySlot.masks != null) {
+            MaskCodec.write(bySlot.masks, before[target], before[target + 1] - before[target], section);
         }
-        for (int member = 1; member < starts.length; member++) {
-            starts[member] += starts[member - 1];
-        }
-        int[] sorted = new int[count];
-        for (int at = 0; at < count; at++) {
-            sorted[starts[assignment.owner(targets[at])]++] = targets[at];
-        }
-        return sorted;
     }
 
     /** Puts a section's slots and masks into the arrays from {@code from} on, and returns where they end. */

@@ -84,8 +84,11 @@ class LiveRowsTest {
             assertEquals(within.length == 0 ? to : within[0], live.next(from, to));
             var fromBitmap = new ByteWriter();
             var written = new ByteWriter();
-            assertEquals(
-                    RowSetCodec.write(bits, from / 64, to / 64, fromBitmap), live.write(from / 64, to / 64, written));
+            int[] before = live.countsBelow(new int[] {from / 64, to / 64});
+            assertEquals(expected.headMap(from / 64 * 64).size(), before[0]);
+            assertEquals(expected.headMap(to / 64 * 64).size(), before[1]);
+            RowSetCodec.write(bits, from / 64, to / 64, before[1] - before[0], fromBitmap);
+            live.write(from / 64, to / 64, before[0], before[1], written);
             assertArrayEquals(fromBitmap.toArray(), written.toArray());
         }
     }
