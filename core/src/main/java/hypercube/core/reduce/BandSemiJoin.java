@@ -94,10 +94,8 @@ final class BandSemiJoin {
     }
 
     private void load(CandidateRows target, CandidateRows source, int keyCount) {
-        if (wanted.length < target.count) {
-            wanted = new long[target.rows.length];
-            kept = new long[target.rows.length];
-        }
+        wanted = BatchArrays.atLeast(wanted, target.count);
+        kept = BatchArrays.atLeast(kept, target.count);
         if (target.masks == null) {
             Arrays.fill(wanted, 0, target.count, -1);
         } else {
@@ -217,7 +215,7 @@ final class BandSemiJoin {
      * @return whether each union was that of exactly the row's window
      */
     private boolean narrowToUnions(CandidateRows source) {
-        suffixMasks = suffixMasks.length < source.count ? new long[source.rows.length] : suffixMasks;
+        suffixMasks = BatchArrays.atLeast(suffixMasks, source.count);
         boolean areExact = true;
         long entered = 0;
         for (int at = 0, oldest = 0, middle = 0, end = 0; at < window.count; at++) {

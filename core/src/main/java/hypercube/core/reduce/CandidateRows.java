@@ -16,7 +16,7 @@ final class CandidateRows {
     final KeyedShard shard;
     final ShardFacts facts;
     int count;
-    int[] rows = new int[2 * BATCH_ROWS];
+    int[] rows = BatchArrays.atLeast(new int[0], 2 * BATCH_ROWS);
 
     /** Null unless the rows have cycle masks, or are to get them. */
     long[] masks;
@@ -56,7 +56,7 @@ final class CandidateRows {
         this.ordinaryRows = groups.start(groups.ordinary());
         this.live = live;
         this.filter = filter;
-        this.masks = hasMasks ? new long[rows.length] : null;
+        this.masks = hasMasks ? BatchArrays.atLeast(new long[0], rows.length) : null;
     }
 
     /**
@@ -189,7 +189,7 @@ final class CandidateRows {
     }
 
     private int[] places() {
-        return places = places.length <= count ? new int[rows.length + 1] : places;
+        return places = BatchArrays.atLeast(places, count + 1);
     }
 
     /** Lists the live rows first, and then finds their keys, which takes no branch for a key. */

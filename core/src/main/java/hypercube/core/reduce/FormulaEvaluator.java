@@ -20,7 +20,7 @@ final class FormulaEvaluator {
 
     private boolean evaluate(Formula formula, CandidateRows rows, double[] values, int depth) {
         if (formula instanceof Formula.Read read) {
-            words = words.length < rows.count ? new long[rows.rows.length] : words;
+            words = BatchArrays.atLeast(words, rows.count);
             return rows.shard.column(read.column()).values(rows.rows, rows.count, read.floating(), words, values);
         }
         if (formula instanceof Formula.Digest digest) {
@@ -71,10 +71,9 @@ final class FormulaEvaluator {
 
     private double[] operand(int depth, CandidateRows rows) {
         if (depth == operands.size()) {
-            operands.add(new double[rows.rows.length]);
-        } else if (operands.get(depth).length < rows.count) {
-            operands.set(depth, new double[rows.rows.length]);
+            operands.add(new double[0]);
         }
+        operands.set(depth, BatchArrays.atLeast(operands.get(depth), rows.count));
         return operands.get(depth);
     }
 }

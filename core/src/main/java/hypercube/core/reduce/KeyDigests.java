@@ -25,10 +25,8 @@ final class KeyDigests {
 
     /** The result is valid until the next call. Its high bits are the better mixed. */
     long[] of(Formula.Digest digest, CandidateRows rows) {
-        if (digests.length < rows.count) {
-            words = new long[rows.rows.length];
-            digests = new long[rows.rows.length];
-        }
+        words = BatchArrays.atLeast(words, rows.count);
+        digests = BatchArrays.atLeast(digests, rows.count);
         Arrays.fill(digests, 0, rows.count, 0);
         for (int column : digest.wordColumns()) {
             readWords(rows.shard.column(column), rows.rows, rows.count);

@@ -42,11 +42,9 @@ final class MeasureBand {
 
     /** Also clears {@code kept} for those of the target's rows whose measure is null. */
     void load(CandidateRows target, CandidateRows source, int keyCount, FormulaEvaluator evaluator, long[] kept) {
-        if (low.length < target.count) {
-            low = new double[target.rows.length];
-            high = new double[target.rows.length];
-        }
-        values = values.length < source.count ? new double[source.rows.length] : values;
+        low = BatchArrays.atLeast(low, target.count);
+        high = BatchArrays.atLeast(high, target.count);
+        values = BatchArrays.atLeast(values, source.count);
         hasNullValues = evaluator.evaluate(partner, source, values);
         if (evaluator.evaluate(own, target, high)) {
             for (int row = 0; row < target.count; row++) {

@@ -134,7 +134,7 @@ final class OrderEnvelope {
     }
 
     private void evaluate(Measure measure, CandidateRows source) {
-        values = values.length < source.count ? new double[source.rows.length] : values;
+        values = BatchArrays.atLeast(values, source.count);
         evaluator.evaluate(measure.formula(), source, values);
     }
 

@@ -53,11 +53,9 @@ final class PartnerWindow {
 
     /** @param wanted by the target's rows, 0 for those that need no window */
     void find(CandidateRows target, CandidateRows source, int keyCount, long[] wanted) {
-        if (rows.length <= target.count) {
-            rows = new int[target.rows.length + 1];
-            starts = new int[rows.length];
-            ends = new int[rows.length];
-        }
+        rows = BatchArrays.atLeast(rows, target.count + 1);
+        starts = BatchArrays.atLeast(starts, target.count + 1);
+        ends = BatchArrays.atLeast(ends, target.count + 1);
         count = 0;
         pairs = 0;
         for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
@@ -86,7 +84,7 @@ final class PartnerWindow {
     }
 
     private double[] runningMaxima(double[] values, CandidateRows source, int keyCount) {
-        maximaBuffer = maximaBuffer.length < source.count ? new double[source.rows.length] : maximaBuffer;
+        maximaBuffer = BatchArrays.atLeast(maximaBuffer, source.count);
         for (int key = 0, row = 0; key < keyCount; key++) {
             for (double most = Double.NEGATIVE_INFINITY; row < source.ends[key]; row++) {
                 maximaBuffer[row] = most = values[row] > most ? values[row] : most;
@@ -96,7 +94,7 @@ final class PartnerWindow {
     }
 
     private double[] remainingMinima(double[] values, CandidateRows source, int keyCount) {
-        minimaBuffer = minimaBuffer.length < source.count ? new double[source.rows.length] : minimaBuffer;
+        minimaBuffer = BatchArrays.atLeast(minimaBuffer, source.count);
         for (int key = 0, first = 0; key < keyCount; first = source.ends[key++]) {
             double least = Double.POSITIVE_INFINITY;
             for (int row = source.ends[key] - 1; row >= first; row--) {

@@ -74,6 +74,7 @@ final class ShardReduction implements ShardRevision.Host {
         var counts = new PassCounts();
         for (int index = 0; index < pass.size(); index++) {
             stopIfCancelled();
+            BatchArrays.reclaim();
             ShardOperation operation = pass.get(index);
             if (operation instanceof ShardOperation.Sample sample) {
                 sample(sample.alike().get(0), counts);
