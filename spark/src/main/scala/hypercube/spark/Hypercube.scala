@@ -4,6 +4,7 @@ import java.util.Optional
 import java.util.function.{BooleanSupplier, Consumer, LongConsumer}
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.DurationConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
@@ -63,6 +64,10 @@ object Hypercube {
    * for those so far. Later ones count only once this is taken back, and the layout is kept if it serves them too.
    */
   def expectMore(session: classic.SparkSession, more: Boolean): Unit = QueryReducer.expectMore(session, more)
+
+  /** Forecasts when no more will be expected. If that is soon, the first queries may wait to share their work with the others. */
+  def expectRestIn(session: classic.SparkSession, forecast: java.time.Duration): Unit =
+    LayoutCache.of(session.sparkContext).batchOf(session).foreach(_.expectRestIn(forecast.toScala))
 
   /**
    * Keeps the layouts of the session's batch apart from all others, until the result is closed and frees them. They take no

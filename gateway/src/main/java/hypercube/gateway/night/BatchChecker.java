@@ -1,5 +1,6 @@
 package hypercube.gateway.night;
 
+import com.google.common.base.Stopwatch;
 import hypercube.gateway.BackgroundThreads;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** Checks a batch's queries in two parts: a {@link BatchSample}, and the rest while the sample runs. */
@@ -53,7 +55,9 @@ final class BatchChecker {
 
     /** The others that are to be run. An embedded engine keeps most of its cores for the sample. */
     List<PendingQuery> checkRest() {
-        var tasks = check(rest, engine.isLocal() ? Math.max(1, PROCESSORS / 3) : CHECKS_AT_ONCE, () -> {});
+        var tasks = engine.isLocal()
+                ? check(rest, Math.max(1, PROCESSORS / 3), () -> {})
+                : check(rest, CHECKS_AT_ONCE, forecaster());
         if (!rest.isEmpty()) {
             engine.expectMore(false);
             // The queries that wait for the layout then get the covering queries of the whole batch, and not of its
@@ -61,6 +65,16 @@ final class BatchChecker {
             startLayout();
         }
         return tasks;
+    }
+
+    /** To be run after each check of the rest. */
+    private Runnable forecaster() {
+        var clock = Stopwatch.createStarted();
+        var checked = new AtomicInteger();
+        return () -> {
+            int done = checked.incrementAndGet();
+            engine.expectRestIn(clock.elapsed().dividedBy(done).multipliedBy(rest.size() - done));
+        };
     }
 
     private CompletableFuture<Void> startLayout() {

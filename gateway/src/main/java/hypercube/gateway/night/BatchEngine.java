@@ -8,6 +8,7 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.result.ResultPublisher;
 import hypercube.spark.foreign.PinLog;
 import java.io.Closeable;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,9 @@ public interface BatchEngine extends AutoCloseable {
 
     /** Says whether more queries will be checked while the first ones run. */
     void expectMore(boolean more);
+
+    /** Forecasts how long those checks will yet take. */
+    void expectRestIn(Duration forecast);
 
     /** Puts the queries in the scheduler's queue. */
     List<QueryLease> submit(List<PendingQuery> queries, BatchTerms terms);

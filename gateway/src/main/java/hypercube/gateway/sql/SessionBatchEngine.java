@@ -168,6 +168,11 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     @Override
+    public void expectRestIn(Duration forecast) {
+        Hypercube.expectRestIn(session, forecast);
+    }
+
+    @Override
     public List<QueryLease> submit(List<PendingQuery> queries, BatchTerms terms) {
         User user = server.caller(session);
         return server.scheduler()

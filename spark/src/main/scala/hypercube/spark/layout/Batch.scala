@@ -36,6 +36,8 @@ private[spark] final class Batch(val hasPriority: Boolean) {
   /** While more joins are to come, those that have been expected since that was said. */
   private var heldBack = Option.empty[Vector[ScanGraph]]
 
+  private var restIsDue, restIsAwaitedUntil = Option.empty[Deadline]
+
   /** Those that had been expected until then. */
   private var sample = Vector.empty[ScanGraph]
 
@@ -54,7 +56,30 @@ private[spark] final class Batch(val hasPriority: Boolean) {
     }
     if (more && heldBack.isEmpty) sample = unplanned
     heldBack = Option.when(more)(heldBack.getOrElse(Vector.empty))
+    notifyAll()
   }
+
+  /** As [[hypercube.spark.Hypercube.expectRestIn]]. */
+  def expectRestIn(forecast: FiniteDuration): Unit = synchronized {
+    restIsDue = Some(forecast.fromNow)
+    if (!isRestNear) notifyAll()
+  }
+
+  /**
+   * Waits for the joins that are still to come, for as long as they are forecast to be there soon. Returns whether they have
+   * come meanwhile.
+   *
+   * @param soon counts from the first call, for all. What the layout has taken tells what a reduction costs
+   */
+  def awaitRest(soon: FiniteDuration = (layoutWait.seconds / 2).seconds.min(Batch.LongestWaitForRest)): Boolean =
+    synchronized {
+      heldBack.isDefined && {
+        val limit = restIsAwaitedUntil.getOrElse(soon.fromNow)
+        restIsAwaitedUntil = Some(limit)
+        while (heldBack.isDefined && isRestNear && limit.hasTimeLeft()) wait(limit.timeLeft.toMillis.max(1))
+        heldBack.isEmpty
+      }
+    }
 
   /** Those that the next choice of a layout will be for, as far as they are known. */
   def joinsSoFar: Seq[ScanGraph] = synchronized(unplanned)
@@ -108,6 +133,8 @@ private[spark] final class Batch(val hasPriority: Boolean) {
     }
   }
 
+  private def isRestNear: Boolean = restIsDue.exists(due => restIsAwaitedUntil.forall(due <= _))
+
   private def exclusively[T](work: => T): T = {
     choosing.lockInterruptibly()
     try work
@@ -117,4 +144,5 @@ private[spark] final class Batch(val hasPriority: Boolean) {
 
 private[spark] object Batch {
   private val Patience = 2.minutes
+  private val LongestWaitForRest = 15.seconds
 }

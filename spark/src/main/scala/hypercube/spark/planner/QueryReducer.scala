@@ -341,7 +341,16 @@ private[spark] final class QueryReducer(
     }.sum
   }
 
-  private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
+  /** A sample has few of its batch's covering queries, and its own are reduced for it alone. So the batch's are worth a wait. */
+  private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] = {
+    val known = coversSoFar(layout, generation)
+    batch.filter(own => known.exists(!_.covers.isEmpty) && own.awaitRest()).fold(known) { whole =>
+      whole.layout(choose)
+      coversSoFar(layout, generation)
+    }
+  }
+
+  private def coversSoFar(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
     batch
       .filter(_ => conf.share)
       .flatMap(_.covers(layout) { joins =>
