@@ -2,13 +2,13 @@ package hypercube.gateway.warmup;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Method;
 import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.commons.lang3.reflect.FieldUtils;
-import sun.misc.Unsafe;
 
 /**
  * The memory behind this JVM's heap. Linux supplies a page when it is first written, and a virtual machine may have to ask
@@ -28,18 +28,20 @@ final class HeapPages {
      * Gives the heap its pages while the machine has room, beside whatever else runs. It adds 0 to a word of each atomically,
      * which changes no byte and loses no other thread's write. Returns their bytes, which are 0 unless the heap is fixed.
      */
-    static long populate(BooleanSupplier hasRoom) throws JMException, IllegalAccessException {
+    static long populate(BooleanSupplier hasRoom) throws JMException, ReflectiveOperationException {
         if (!isFixed()) {
             return 0;
         }
-        var memory = (Unsafe) FieldUtils.readStaticField(Unsafe.class, "theUnsafe", true);
-        int pageBytes = memory.pageSize();
+        Class<?> unsafe = Class.forName("sun.misc.Unsafe");
+        Object memory = FieldUtils.readStaticField(unsafe, "theUnsafe", true);
+        Method add = unsafe.getMethod("getAndAddInt", Object.class, long.class, int.class);
+        int pageBytes = (int) unsafe.getMethod("pageSize").invoke(memory);
         long populated = 0;
         for (MatchResult generation : GENERATION.matcher(describe()).results().toList()) {
             long end = Long.parseLong(generation.group(2), 16);
             for (long at = Long.parseLong(generation.group(1), 16); at < end && hasRoom.getAsBoolean(); ) {
                 for (long stop = Math.min(end, at + BYTES_BETWEEN_LOOKS); at < stop; at += pageBytes) {
-                    memory.getAndAddInt(null, at, 0);
+                    add.invoke(memory, null, at, 0);
                     populated += pageBytes;
                 }
             }
