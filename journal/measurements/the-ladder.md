@@ -306,6 +306,11 @@ The sample now lists the results' files three times in place of four, and makes 
 **The second question has no answer.** At `40d4c792` the benchmark's own machine lost 3 of its 8 cores to its host, and a command that takes 2 s took 16. Our time limit ran out while the tables were being generated.
 That machine had needed 23 s to unpack the build, against about 5, so the coordinators are now timed at that before a run begins.
 
+**A third try answered it.** At `f879b64d`, 90 s after the restart, the night took **158 s** with a power cut at 119, and had the same digest of all rows. The append took 7 s, and the executors used 3,129 CPU seconds where they had used 4,302.
+The spares were sent in 27 s. A second after the cut the queries went on: the new generation took 0.14 s, moved no row and kept all 49 covering queries. These were other machines, so the gain cannot be divided among the changes.
+
+While the spares were sent, one machine's cores were half idle for ten seconds. A pass's large messages queued behind 64 MB of shards, so they now go first. That this was the cause is not shown.
+
 ## What was not run
 
 The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  *
  * <p>A part waits for company until its step releases it, its link has a message's worth, or the next tick. Each link has
  * one message in flight, and whatever is queued meanwhile travels together in the next. Large parts go last, so that a
- * light step does not wait behind a heavy one.
+ * light step does not wait behind a heavy one. Last of all go those of operations with negative numbers, which build or ship shards.
  *
  * <p>A relay that has too much queued says so in its receipts. The links to it then send only an empty message on each
  * tick, until it has room. That cannot deadlock: no receipt is held back, and the last hop is never paused.
@@ -43,6 +43,7 @@ final class OutgoingLinks {
         final int peer;
         private final Queue<PeerFrame> small = new ArrayDeque<>();
         private final Queue<PeerFrame> large = new ArrayDeque<>();
+        private final Queue<PeerFrame> bulk = new ArrayDeque<>();
 
         /** Those of the queued frames, and perhaps some more. */
         final Set<Step> steps = new HashSet<>();
@@ -61,17 +62,17 @@ final class OutgoingLinks {
         }
 
         boolean isEmpty() {
-            return small.isEmpty() && large.isEmpty();
+            return small.isEmpty() && large.isEmpty() && bulk.isEmpty();
         }
 
         /** Parts are counted, and need no order. */
         void put(PeerFrame frame) {
             boolean isLarge = frame.kind() == PeerFrame.Kind.PART && frame.payload().length >= LARGE_PART_BYTES;
-            (isLarge ? large : small).add(frame);
+            (!isLarge ? small : frame.step().operation() < 0 ? bulk : large).add(frame);
         }
 
         PeerFrame take() {
-            return (small.isEmpty() ? large : small).remove();
+            return (!small.isEmpty() ? small : large.isEmpty() ? bulk : large).remove();
         }
     }
 

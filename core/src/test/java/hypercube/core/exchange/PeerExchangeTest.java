@@ -68,6 +68,28 @@ class PeerExchangeTest {
     }
 
     @Test
+    void aPassWithLargePartsPassesShardsThatAreShipped() {
+        relayAmong(2);
+        var shipping = new Step(-1, 0);
+        var pass = new Step(1, 0);
+        var sender = network.members.get(0).exchange;
+        var receiver = network.members.get(1).exchange;
+        IntStream.range(0, 40).forEach(any -> sender.postAtOnce(1, shipping, new byte[1 << 20]));
+        sender.postAtOnce(1, pass, new byte[1 << 20]);
+        sender.finish(shipping);
+        sender.finish(pass);
+        var shipped = receiver.finish(shipping);
+        var passed = receiver.finish(pass);
+        while (!passed.isDone()) {
+            network.runFor(1);
+        }
+        assertFalse(shipped.isDone());
+
+        network.runFor(60_000);
+        assertEquals(40, shipped.getNow(null).parts().size());
+    }
+
+    @Test
     void aStepWithoutPartsCostsTwoMessagesForEachMember() {
         relayAmong(1000);
         var step = new RunningStep(999, (from, to) -> false, 50);

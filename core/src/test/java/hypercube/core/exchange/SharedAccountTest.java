@@ -32,6 +32,27 @@ class SharedAccountTest {
     }
 
     @Test
+    void aBatchsLongReductionsGoLastAndTheOldestOfThemFirst() {
+        try (var pool = new PriorityThreadPool(1, Thread::new)) {
+            var older = served(pool.newBatchAccount(), 200);
+            var younger = served(pool.newBatchAccount(), 110);
+            var analysts = served(pool.newInteractiveAccount(), 400);
+            var gate = new CompletableFuture<Void>();
+            pool.newInteractiveAccount().forEach(1, any -> gate.join());
+
+            List<String> order = new CopyOnWriteArrayList<>();
+            var all = CompletableFuture.allOf(
+                    younger.forEach(1, any -> order.add("younger")),
+                    older.forEach(1, any -> order.add("older")),
+                    analysts.forEach(1, any -> order.add("analyst's")),
+                    pool.newBatchAccount().forEach(1, any -> order.add("quick")));
+            gate.complete(null);
+            all.join();
+            assertEquals(List.of("quick", "analyst's", "older", "younger"), order);
+        }
+    }
+
+    @Test
     void anInteractiveQueryGoesFirstUntilItProvesHeavy() {
         try (var pool = new PriorityThreadPool(1, Thread::new)) {
             var selective = served(pool.newInteractiveAccount(), 20);
