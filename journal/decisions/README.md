@@ -45,6 +45,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
 - [Layered SQL](layered-sql.md)
 - [Layout at load: the encoding pays, and sorting does not](layout.md)
+- [Less work in a pass](less-work-in-a-pass.md)
 - [Load versions: one rename, and nothing else, publishes](load-versions.md)
 - [Planning and running a long round](long-rounds.md)
 - [Where the join meets Spark's optimiser](meeting-spark.md)
