@@ -70,6 +70,7 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
 
   val appends = new LayoutAppends(this)
   val facts = new LayoutFacts(this)
+  val placements = new QueryPlacements
 
   private[layout] val unreported = new UnreportedTables(definition)
 
@@ -322,7 +323,9 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     tendSparesOf(serving)
     val isUnbalanced = serving.executors.size > 1 && !serving.spares.areExpected && roster.measure(serving)
     val executors = roster.choose(serving.executors)
-    if ((isUnbalanced || executors != serving.executors) && !serving.isLost && canBeBuiltOn(soundExecutors)) {
+    val canWait = serving.spares.areOnTheirWay && serving.executors.forall(executors.contains)
+    if ((isUnbalanced || executors != serving.executors) && !canWait && !serving.isLost && canBeBuiltOn(
+        soundExecutors)) {
       val building = unlimitedBuilding
       val heir = buildOn(executors, Some(serving), None, None, building, isInBackground = false)
       var isUsed = false

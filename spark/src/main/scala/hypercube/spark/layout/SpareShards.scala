@@ -52,6 +52,9 @@ private[layout] final class SpareShards(
   def areExpected: Boolean =
     isSending || present.cardinality == shards || isPlanned && !hasFailed && haveRoom
 
+  /** An heir would have to send them anew. */
+  def areOnTheirWay: Boolean = isSending
+
   /** Whether deputies are to get the facts too. */
   def isPlanned: Boolean = definition.hasRoomForSpares && cores.size > 1
 
@@ -122,8 +125,11 @@ private[layout] final class SpareShards(
     val (start, rows, count, shipment) = (Deadline.now, missingRows, missing.size, generation.openTable())
     isSending = true
     unreportedRows.addAndGet(rows)
-    MemberCalls
-      .all(calls.askEach[(Seq[LocalLayout.ShardDigest], Long)](_ => LayoutCommand.SendSpares(shipment, present)))
+    val arrival =
+      MemberCalls.all(
+        calls.askEach[(Seq[LocalLayout.ShardDigest], Long)](_ => LayoutCommand.SendSpares(shipment, present)))
+    generation.whenSuperseded(() => arrival.cancel(false))
+    arrival
       .thenCompose { arrived =>
         unreportedBytes.addAndGet(arrived.map(_._2).sum)
         if (arrived.flatMap(_._1).sortBy(_.shard) != generation.shardDigests)
@@ -137,7 +143,8 @@ private[layout] final class SpareShards(
           val seconds = (Deadline.now - start).toUnit(SECONDS)
           log.info(
             f"Generation ${generation.id} of a layout sent $count spare shards of $rows%,d rows in $seconds%.2f s")
-        } else if (!generation.isLost) log.warn(s"A layout has no spare shards: ${failure.getMessage}")
+        } else if (!generation.isLost && !arrival.isCancelled)
+          log.warn(s"A layout has no spare shards: ${failure.getMessage}")
         hasFailed = failure != null
         isSending = false
         generation.drop(shipment)

@@ -23,7 +23,6 @@ import hypercube.spark.layout.{
   LayoutGeneration,
   TemporaryTable
 }
-import hypercube.spark.layout.facts.LayoutFact
 import hypercube.spark.layout.reduction.{
   QueryTables,
   Reduction,
@@ -258,11 +257,11 @@ private[spark] final class QueryReducer(
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
     val (reduction, run, covering) =
-      try await(layout, generation, plan, cover, tables.temporary, planner.facts)
+      try await(layout, generation, plan, cover, tables.temporary, planner)
       catch {
         // A cover has fewer of the conditions that guard a filter, and so may raise an error that no member would.
         case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
-          await(layout, generation, plan, None, tables.temporary, planner.facts)
+          await(layout, generation, plan, None, tables.temporary, planner)
       }
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
@@ -376,8 +375,9 @@ private[spark] final class QueryReducer(
       plan: ReductionPlan,
       cover: Option[CoveringQuery],
       temporary: Seq[TemporaryTable],
-      facts: Seq[LayoutFact]) = {
-    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary, facts)
+      planner: ReductionPlanner) = {
+    val keyedFor = Option.when(planner.atoms.indices.exists(planner.groupedCopy(_).isDefined))(scope)
+    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary, planner.facts, keyedFor)
     (reduction, releasedOnFailure(reduction)(reduction.on(generation).get()), cover)
   }
 

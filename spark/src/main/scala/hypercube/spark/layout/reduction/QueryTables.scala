@@ -76,10 +76,11 @@ private[spark] object QueryTables {
     val notes = staying.map { case (_, own) => f"${counted(own.table)}%,d computed rows are joined where they lie." }
     val own = QueryTables(layout.definition, generation.tables, Nil, notes, staying.nonEmpty)
     val known = appended ++ laidOut.synchronized(moving.flatMap(own => laidOut.getOrElse(own._1, Nil)))
-    lazy val placement =
-      known
-        .find(_.layout eq layout)
-        .fold(FixedPlacement.of(generation.executors, generation.advisedAssignment))(_.placement)
+    lazy val placement = known
+      .find(_.layout eq layout)
+      .map(_.placement)
+      .orElse(layout.placements.of(scope))
+      .getOrElse(FixedPlacement.of(generation.executors, generation.advisedAssignment))
     val computed = moving.iterator.map { case (stage, copies) => temporary(stage, copies, layout, placement, listener) }
     (appended.iterator ++ computed).foldLeft(own) { (tables, table) =>
       val kind = if (table.copies.table.isComputed) "computed" else "appended"

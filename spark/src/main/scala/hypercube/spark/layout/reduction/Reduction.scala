@@ -1,5 +1,6 @@
 package hypercube.spark.layout.reduction
 
+import java.lang.ref.WeakReference
 import java.util.concurrent.{CompletableFuture, CompletionException}
 import java.util.concurrent.atomic.AtomicReference
 
@@ -15,6 +16,7 @@ import hypercube.spark.layout.{
 }
 import hypercube.spark.layout.facts.LayoutFact
 import hypercube.spark.ledger.LayoutBudget
+import hypercube.spark.runtime.scope.QueryScope
 
 /**
  * A reduction that has ended on one generation of a layout, whose members hold its survivors.
@@ -38,6 +40,7 @@ private[reduction] final case class ReductionRun(
  * @param cover a covering query that the plan implies
  * @param temporary the tables that the plan numbers on from the layout's own
  * @param facts those that the plan reads
+ * @param keyedFor its query, if that reads some of the survivors by their key
  */
 private[spark] final class Reduction(
     layout: ClusterLayout,
@@ -45,11 +48,16 @@ private[spark] final class Reduction(
     plan: ReductionPlan,
     cover: Option[CoveringQuery],
     val temporary: Seq[TemporaryTable],
-    facts: Seq[LayoutFact]) {
+    facts: Seq[LayoutFact],
+    keyedFor: Option[QueryScope]) {
   private var current: Option[Attempt] = None
 
   /** A plan's tasks go to where the first run left the survivors, so a later one leaves them there too. */
-  private val placement = new AtomicReference(temporary.headOption.map(_.placement))
+  private val placement = new AtomicReference(
+    temporary.headOption.map(_.placement).orElse(keyedFor.flatMap(layout.placements.of)))
+
+  /** A plan may outlive it. */
+  private val query = keyedFor.map(new WeakReference(_))
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
     private val holds = temporary.map(_.use()) :+ layout.use(hasPriority)
@@ -75,7 +83,8 @@ private[spark] final class Reduction(
           val (id, result) = built.reduce(whole, tables.map(_.join().id), placement.get)
           released.thenRun(() => built.release(id))
           result.thenApply[ReductionRun] { case (left, assignment) =>
-            placement.updateAndGet(_.orElse(Some(FixedPlacement.of(built.executors, assignment))))
+            val kept = placement.updateAndGet(_.orElse(Some(FixedPlacement.of(built.executors, assignment))))
+            query.flatMap(own => Option(own.get)).foreach(layout.placements.offer(_, kept.get))
             ReductionRun(built, id, left, assignment, ofCover, tables.map(_.join()))
           }
         }
