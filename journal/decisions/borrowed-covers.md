@@ -19,4 +19,4 @@ Of those, 59 costly ones implied a cover that the night reduced in any case, and
 The plans of two nights over 6 million transfers were replayed side by side, once, as in [semi-join-kernel.md](semi-join-kernel.md). Another 71 queries had a cover, and the passes took 78.6 s of CPU against 83.7. All 2,000 answers were the same.
 
 We had expected twice that gain. Several of the costliest queries start while the night is still being checked, when only its sample's covers exist. Some of those covers are also reduced again later, with the whole night's constants.
-At full size the checks end before the layout is built, so we expect neither there.
+At full size the checks end before the layout is built, so we expected neither there. [That was wrong](the-first-result.md#the-samples-covering-queries).

@@ -74,3 +74,81 @@ The launcher has the second line, whose gain is hardly above the noise. The thir
 
 The aim of 10 s is missed. Every query still waits for every copy, and every copy has every column. After the building, 3 to 7 s pass because all queries in flight share the cores evenly, and so end
 together. A query that may broadcast a table with strings is still optimised twice, and scans that table to measure it. [cold-start.md](cold-start.md) goes on from here.
+
+## The start at full size
+
+[The full night](../measurements/the-full-night.md) took 227 s to its first result, against a budget of 80. We followed cold nights on a secure local cluster of 3 machines, confined to 6 cores of a busy computer.
+One store had the full size's number of files: 8,000 small ones, and 2,000 to append. Another had 24 million transfers. We also read the stacks of a cold night on 5 real workers, with 24 million transfers each, in which the append took 17.6 s and the layout 15.8.
+**Nothing here was timed at full size, and every figure is one run unless it lists two.**
+
+We had expected more calls for each file. The two largest causes were in the executors, and neither grows with the cluster.
+
+### Touching the heap stopped the executor
+
+On the real workers the append's tasks crawled through class loading for 13 s, while the compilers used a tenth of a core. `madvise` was [faulting the heap in](warming-up.md#the-changes), and holds the lock on the process's address space meanwhile.
+Each new thread and each growth of a compiler's memory waited for a call to end. A real worker touches its heap for 60 to 90 s, which is the whole start of a night that follows a restart.
+
+| Beside the touching of a 9 GiB heap | 200 threads are started, ms | And Spark's parser is loaded |
+|---|--:|--:|
+| No touching | 78 | 1,568 |
+| `madvise`, 4 MiB at a time | 1,442 and 2,224, which is until it had ended | 3,179 and 3,417 |
+| **An atomic addition of 0 to each page** | 43 and 169 | 1,599 and 1,991 |
+
+An addition to memory that the JVM has given back would end it, so only a parallel collector's heap of fixed size is touched, as our executors have. A local cluster touches no heap, so the new way has run only in this test and in `HeapPagesTest`.
+
+### TLS ran in plain Java
+
+Java uses the processor's instructions for AES-GCM only where the optimising compiler has compiled the *caller*, which runs once for each 16 KiB. Executors ask for 200,000 calls before that.
+On the real workers most builders waited for room on their links, at 45 MB/s. The executors now scale the thresholds of the JDK's ciphers down.
+
+| | Before | After |
+|---|--:|--:|
+| A new JVM encrypts and decrypts 1.6 GB, s | 13.9 | 1.3 |
+| An executor's samples in the cipher while its layout is built | 424 of 1,261 | 19 of 1,018 |
+
+The building's wall time did not show it here, 9.7 s against 9.4. In the second run the collector took 180 samples where it had taken 32, most of them in copying memory, perhaps to pages that were new.
+
+### The sample's covering queries
+
+Queries that had waited for the layout used the covering queries of the night's sample, even if all checks had ended by then. The first later query then chose the layout and the covers again, while the others waited for it.
+Now that choice is made as soon as the checks end. On the real workers 1,800 cold checks took 36 s, about as long as we expect the design and the building to take at full size. So the sample also waits for the checks, if it has a cover and they are forecast to end soon.
+Soon is half the time that the layout has taken, and at most 15 s. An embedded night does not wait.
+
+| 900 varied queries, 24 million transfers | Before | After, with a wait of 8 s |
+|---|--:|--:|
+| Covers reduced | 35 | 32 |
+| CPU time of all passes, s | 189 | 170 |
+| The first result, s | 50 | 66 |
+| The night, s | 215 | 208 |
+
+Both nights gave as many rows, and their answers were not otherwise checked. The first result comes later, by the wait and by the time of the whole night's covers. Only the passes' gain is clearly above the noise.
+
+### The gateway's calls
+
+These counts are from the code. A count of the gateway's calls to the NameNode by their stacks agreed, though the profiler dropped about a fifth.
+
+| Before the first result, at full size | Before | After |
+|---|--:|--:|
+| NameNode calls to see that 2,000 appended files are unchanged | 2,000 | 3 |
+| NameNode calls for their footers, each with two reads of a DataNode | 2,000 | 2,000 |
+| NameNode calls for the version, in 2,000 checks | 4,000 | 2,000 |
+| Questions to the other gateway's supervisor, each over a new connection | 2,000 | 2,000 |
+| Listings that verify and locate 8,000 stored files, in calls | About 180 | About 180 |
+| Paths and hosts worked out for the survey's splits | About 60,000 | One for each file |
+| Keys in the main table's census, which is sorted and is saved before the layout is used | Up to 500,000 | 4,096 |
+| New connections that an executor opens while the layout is built | About 220 | None. They are opened during the design |
+| The part of a file of two blocks that a split may read from another machine | About 28% | Only where a split crosses blocks, or its hosts are full |
+
+None of these was timed by itself. The footers stay on the gateway: they took 5 s on the crowded cores, and a job would wait for the slowest machine.
+
+### Room, by arithmetic
+
+A shard takes 22 bytes a row, so the 14.1 billion rows of all copies take about 1.25 GB on each worker. Layouts may have about 7.9 GB of a heap of 24. The main table's waiting rows are forecast at 1.25 GB more, at most.
+So nothing is trimmed, there is one wave, and the building needs no scratch space.
+
+### What is left
+
+- **The builder is not the cost.** With 4,000 shards one thread deals, packs and twins 1.5 million transfers in 0.75 s, against 0.5 with 16. That is 12 CPU seconds on each worker, where the full night's layout used about 135.
+- **A cold gateway's checks took about 110 ms of CPU time each** on the real machine, with its compilers and the sample's runs. Spark's rules are most of it, and none is large.
+- **Each copy still waits for its slowest machine.** Letting others take its splits would spare it only the scanning, and not the receiving or the packing, so that was not built.
+- **The append and the night each start a client,** which takes seconds.
