@@ -311,6 +311,13 @@ The spares were sent in 27 s. A second after the cut the queries went on: the ne
 
 While the spares were sent, one machine's cores were half idle for ten seconds. A pass's large messages queued behind 64 MB of shards, so they now go first. That this was the cause is not shown.
 
+**A last question, for 10 machines.** Does the build for the full night give that digest too, with executors that relay as 250 do (`directPeers = 4`)? Its passes have changed since, and spares have been relayed only among local executors.
+
+## The second full night
+
+**The question, for 250 machines of 8 cores.** Does the varied night over 6 billion transfers now end, with right answers, while a machine dies? How long does it take, and where does its time go?
+Two holders and the cures of the start and the end all answer faults that only this size has shown.
+
 ## What was not run
 
 The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
