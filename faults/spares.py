@@ -34,11 +34,8 @@ KINDS = ("kill_in_sending", "kill_in_keeping", "kill_one_holder", "kill_both_hol
 SENDING = "hypercube.spark.layout.LayoutMember.sendSpares"
 KEEPING = "hypercube.spark.layout.LayoutMember.keepSpares"
 TAKING_OVER = "hypercube.core.reduce.ShardReduction.takeOver"
-# What a gateway logs of a layout's new generation.
-MENDED_BY_SPARES = r"It kept (\d+) of \1 shards .*, shipped 0, and moved 0 rows"
-BUILT_IN_PART = r"It kept [1-9]\d* of \d+ shards .*, shipped 0, and moved [1-9][\d,]* rows"
-SHIPPED = r"It kept \d+ of \d+ shards .*, shipped [1-9]\d*"
-SENT = r"sent \d+ spare shards"
+# What a gateway logs of a night's layout. The standing one has another number of shards.
+NEW_GENERATION = re.compile(rf"It kept (\d+) of {layouts.SHARDS} shards .*, shipped (\d+),")
 LASTING_SECONDS = (12, 20)
 TURN_SECONDS = 4
 # Shorter than most passes, or those would run between two pauses.
@@ -85,36 +82,53 @@ def slow_down(pids: list[int]) -> None:
         time.sleep(RUNNING_SECONDS)
 
 
+Effect = Callable[[str], bool]
+
+
+def generation_that(holds: Callable[[int, int], bool]) -> Effect:
+    """`holds` is given the numbers of the shards that were kept, and of those that were shipped."""
+    return lambda line: bool((found := NEW_GENERATION.search(line)) and holds(int(found[1]), int(found[2])))
+
+
+EFFECTS: dict[str, Effect] = {
+    "all shards kept": generation_that(lambda kept, _: kept == layouts.SHARDS),
+    "some shards built": generation_that(lambda kept, shipped: 0 < kept + shipped < layouts.SHARDS),
+    "some shards shipped": generation_that(lambda _, shipped: shipped > 0),
+    "spares sent": lambda line: "spare shards of" in line,
+}
+
+
 class GatewayLogs:
     """What the gateways log from now on."""
 
     def __init__(self, cluster: Cluster) -> None:
-        logs = [log for machine in cluster.machines.values() for log in machine.disk.path.glob("logs/gateway*.log")]
+        logs = [log for machine in cluster.machines.values() for log in machine.disk.path.glob("logs/gateway.log")]
         self._starts = {log: log.stat().st_size for log in logs}
 
-    def next(self, pattern: str) -> str:
-        """Waits for a line after the one that was last found."""
+    def next(self, effect: str) -> str:
+        """Waits for a line that shows the effect, after the one that was last found."""
 
         def find() -> str | None:
             for log, start in self._starts.items():
-                if found := re.search(pattern.encode(), log.read_bytes()[start:]):
-                    self._starts[log] += found.end()
-                    return found[0].decode()
+                for line in re.findall(rb".*\n", log.read_bytes()[start:]):
+                    self._starts[log] += len(line)
+                    if EFFECTS[effect](text := line.decode(errors="replace")):
+                        return text.partition(": ")[2].partition(" rows")[0] + " rows"
             return None
 
-        return observe(find, f"no gateway logged '{pattern}'", wide.PATIENCE_SECONDS)
+        return observe(find, f"no gateway logged {effect}", wide.PATIENCE_SECONDS)
 
 
-def followed_by(patterns: Iterable[str], blow: wide.Blow, held: wide.Arrival) -> Iterator[str]:
+def followed_by(effects: Iterable[str], blow: wide.Blow, held: wide.Arrival) -> Iterator[str]:
     """The blow counts only once a gateway has logged all that it is meant to cause."""
     logs = GatewayLogs(held.scene.cluster)
     with blow(held) as evidence:
-        yield f"{evidence}, and the gateway said: {'; '.join(map(logs.next, patterns))}"
+        yield f"{evidence}, and the gateway said: {'; '.join(map(logs.next, effects))}"
 
 
-def at_takeover(scene: Scene, blow: wide.Blow, *patterns: str) -> Iterator[Fault]:
+def at_takeover(scene: Scene, blow: wide.Blow, *effects: str) -> Iterator[Fault]:
     """The victim has just been handed a shard's live rows, so its layout is in use and has spares."""
-    proven = contextlib.contextmanager(functools.partial(followed_by, patterns, blow))
+    proven = contextlib.contextmanager(functools.partial(followed_by, effects, blow))
     return wide.at_moment(proven, TAKING_OVER, scene)
 
 
@@ -140,22 +154,22 @@ def kill_in_keeping(scene: Scene) -> Iterator[Fault]:
 
 @fault(weight=0, lingers=False)
 def kill_one_holder(scene: Scene) -> Iterator[Fault]:
-    yield from at_takeover(scene, wide.kill, MENDED_BY_SPARES)
+    yield from at_takeover(scene, wide.kill, "all shards kept")
 
 
 @fault(weight=0, lingers=False)
 def kill_both_holders(scene: Scene) -> Iterator[Fault]:
-    for loss in at_takeover(scene, kill_with_another, BUILT_IN_PART):
+    for loss in at_takeover(scene, kill_with_another, "some shards built"):
         yield dataclasses.replace(loss, costs="more")
 
 
 @fault(needs="network", weight=0)
 def cut_one_holder(scene: Scene) -> Iterator[Fault]:
     """It lives on, and comes back with the shards and spares of a generation that has ended."""
-    yield from at_takeover(scene, wide.cut, MENDED_BY_SPARES)
+    yield from at_takeover(scene, wide.cut, "all shards kept")
 
 
 @fault(weight=0, lingers=False)
 def let_return(scene: Scene) -> Iterator[Fault]:
     """The victim's successor is given shards of its own, and then spares."""
-    yield from at_takeover(scene, wide.kill, SHIPPED, SENT)
+    yield from at_takeover(scene, wide.kill, "some shards shipped", "spares sent")

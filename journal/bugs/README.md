@@ -37,6 +37,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The rows of a layout's building that broke off were in no count](broken-building-not-counted.md)
 - [A broken fetch from a small mapper was paid from a budget that had no reserve for it](broken-fetch.md)
 - [A broken layout was reported only once](broken-layout-reported-once.md)
+- [The rows of a sending of spares that broke off were in no report](broken-sending-of-spares-not-counted.md)
 - [A query that nobody had cancelled ended with "The query was cancelled."](busy-executor-cancels-night.md)
 - [A cached DataFrame mixed two choices after two executors were lost](cache-mixes-two-choices.md)
 - [One session's cache gave others the rows of a removed result](cache-outlives-result.md)
@@ -327,6 +328,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [In a night, a subquery that Spark had copied made its arbitrary choice twice](night-subquery-chooses-twice.md)
 - [A resumed night swept away another command's draft, which was then published in part](night-sweeps-live-draft.md)
 - [A night's pin on its version lapsed after a day](nights-pin-lapses.md)
+- [After shards had moved, nothing was balanced for up to a minute](no-advice-after-shards-move.md)
 - [A layout could be too large to build again after one loss](no-room-to-rebuild.md)
 - [On Java 20 or later, one endless plan ended every planning limit](no-thread-stop-after-java-19.md)
 - [Without ANSI mode, NULL IN an empty list was sometimes NULL](null-in-empty-list.md)
@@ -503,6 +505,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Small replacements over local rows were refused as too large](small-replacements-refused.md)
 - [A sort after the last join was in no estimate](sort-outside-estimate.md)
 - [Sound Parquet files from DuckDB and pyarrow were refused](sound-parquet-refused.md)
+- [An idle layout's spares could push the next layout into files](spares-push-a-layout-into-files.md)
 - [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](sparks-unsafe-optimisations.md)
 - [Spark's own wrong answers: a case, the cause and the fix of each](sparks-wrong-answers.md)
 - [An RDD's `randomSplit` overlapped under a `LIMIT` that was sorted or grouped](split-limit-below-a-sort.md)

@@ -47,3 +47,4 @@ How the promises were tested, and what each check found.
 - [A check of lookups in the shards, eager counts and quorums by all keys](lookups-counts-and-quorums.md)
 - [A check of unions' copies, waiting queries and the DB-API driver](unions-waiting-queries-and-the-driver.md)
 - [Three testers at `5fadf869`, and a new tester for each group of fixes](three-testers-and-their-fixes.md)
+- [Striking the spare shards](striking-the-spares.md)
