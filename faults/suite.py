@@ -8,6 +8,8 @@ RUNS = {
     "racks": "racks --seed 1 --cores 2 --transfers 100000 --faults 1 --set gateway.memory=1500m --set namenode.memory=512m",
     "wide": "wide --seed 1 --cores 2 --machines 4 --transfers 100000 --faults 4"
     " --kinds kill_at_launch kill_at_relaunch freeze_at_tree_relay cut_at_shuffle_reader",
+    "spares": "spares --seed 1 --cores 2 --machines 4 --transfers 100000 --faults 3"
+    " --kinds kill_in_sending kill_one_holder kill_both_holders",
     "ledger": "ledger",
     # This seed aims both faults at a query that is joining.
     "strike-one-core": "strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor",
