@@ -30,7 +30,7 @@ The three misses needed two machines that only work. CI's short `spares` passed 
 did not recognise a generation that both shipped and built shards. It now goes by the counts, and `--seed 8` ran with that.
 
 A patched build, which was never committed, advised a random placement every 50 ms and gave every layout spares. Under `spares` its 791 results were right.
-It also passed three of the fuzzer's runs on executors, two of them with a death, and 83 other tests of the `spark` module on local clusters. Three more failed, since they expect the exact rows or the rebuilding of a layout without spares.
+It also passed three of the fuzzer's runs on executors, two of them with a death, and about 80 other tests of the `spark` module on local clusters. Three more failed, since they expect the exact rows or the rebuilding of a layout without spares.
 
 ## Wrong guesses and mistakes
 
