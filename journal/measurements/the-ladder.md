@@ -312,6 +312,7 @@ The spares were sent in 27 s. A second after the cut the queries went on: the ne
 While the spares were sent, one machine's cores were half idle for ten seconds. A pass's large messages queued behind 64 MB of shards, so they now go first. That this was the cause is not shown.
 
 **A last question, for 10 machines.** Does the build for the full night give that digest too, with executors that relay as 250 do (`directPeers = 4`)? Its passes have changed since, and spares have been relayed only among local executors.
+It does. At `e0b0fe3b` the same 120 million transfers took 93 s, the spares were sent in 11, and the loss again moved no row.
 
 ## The second full night
 
