@@ -54,14 +54,32 @@ The price is paid by reductions that cannot change holders. If none could, this 
 | How do live rows reach the other holder? | All members learn of a placement one pass ahead, in the counts that they add up anyway. Verdicts then go to the new holder, and the live rows beside them | Handing over before a pass would act one pass sooner, but put a barrier in front of it |
 | How fast is a member? | Its time in each pass, against the mean of all members for as many shards in that same pass | Time for each shard is no longer comparable, since a saturated member runs the quick passes first. CPU time misses a host that shares a core |
 | Can a member have no shard? | No. It keeps one, by which its recovery shows | It is in every step's tally in any case |
-| How are spares sent? | As one more layout, whose owners are the deputies and to which every shard is shipped. It needed no new code for the transfer | Using each spare as it arrives would gain little: those that matter come from the slow machines, and so come last |
+| How are spares sent? | As one more layout, whose owners are the deputies and to which every shard is shipped. It needed no new code for the transfer | We thought that using each spare as it arrives would gain little, since those that matter come from slow machines. **That was our third wrong guess:** at full size the very slowest held up the spares of all |
 | When? | Once passes have taken 20 ns for each of the layout's rows, a guess at what sending costs. In a night that is within seconds | A standing layout is replaced at every merge, and may never be queried |
 | Who is a deputy? | The member in another rack that has fewest of this owner's shards, and then fewest in all. It stays the deputy across generations | Rendezvous hashing, which chose the deputies of covering queries, would give a member 16 ± 4 spares, and some of them nearly twice the memory |
 | Where are they kept? | They are sent only if the layout fits the heaps twice | In files they would take the page cache from the layout's own |
 | A reduction that is run again after a loss | Stays where the first run ended | Its query's tasks would have to fetch every shard that had changed holders, which its estimate has no room for |
 | An executor that a grid finds crawling | Still leaves the layout for a minute, which now moves nothing | Even with one shard it would hold up every tally |
 
-**Spares are neither saved nor merged.** Merging them means sending each added row to two members, and proving that both come out alike. Sending them again costs what the table below says, in the background, and only if the new version is used.
+**Spares are neither saved nor merged.** Merging them means sending each added row to two members, and proving that both come out alike. Sending them again costs what the last table says, in the background, and only if the new version is used.
 
 A loss still has each fact made again, and begins the reductions in flight anew. Resuming one with all rows of the lost shards alive would be safe, but it would keep other rows than a later run of it, and tasks rely on their being the same.
 
+## What it gained
+
+| [The local yardstick](../measurements/the-local-yardstick.md), 26 executors and 104 million transfers, three seeds in turn | Pace | Seconds | Executors' CPU seconds |
+|---|--:|--:|--:|
+| `03198fe9` | 0.455, 0.408, 0.376 | 91, 94, 125 | 1,076, 998, 1,222 |
+| `b970c1fa`: two holders, without the new order or the work on passes | 0.540, 0.519, 0.457 | 81, 75, 75 | 1,133, 1,008, 894 |
+
+That is **1.27 times the pace, where we wanted 1.5** and the model promised 1.8. It ran on a quiet 32-core machine, and 6 answers were checked in each run.
+There the old build moves its shards in a second, and not in 22. The median executor had no queue, so the 30 to 64 queries in flight may be too few for executors of one core. That was not tried.
+
+[At full size](../measurements/the-second-full-night.md) no executor had a queue once the spares were there, and a loss cost 6 s and no row. But the spares came only after the covering queries had nearly ended, and then the gateway set the pace.
+
+| What the spares cost at full size | |
+|---|---|
+| Memory | The layout's size again, on the heaps: about 1.3 GB for each machine by arithmetic. On the yardstick the computer's peak rose by 13 to 16 GB of 66 |
+| Disk | None, unless other work holds the heap when they arrive |
+| Traffic | The same bytes once, about 8% of the night's 3,778 GB, and 14.1 billion rows in `layout_rows`. After a loss, 32 shards |
+| Time, in the background | 112 s. It was 27 s on 5 machines with as many rows each, and 4 to 5 s on the yardstick |

@@ -319,7 +319,8 @@ It does. At `e0b0fe3b` the same 120 million transfers took 93 s, the spares were
 **The question, for 250 machines of 8 cores.** Does the varied night over 6 billion transfers now end, with right answers, while a machine dies? How long does it take, and where does its time go?
 Two holders and the cures of the start and the end all answer faults that only this size has shown.
 
+[It ended in 367 s](the-second-full-night.md). The machines were held for 17 minutes: 4 to start them and copy the build, 4 to make and load the tables, 2 for the restart, 6 for the night and 1 for the sample.
+
 ## What was not run
 
-The full night on 250 machines was not run again, and no night ran on 1,000 machines. The runs above had used up the machine time that we could borrow, most of it for the full night that did not end.
-So every cure that followed that run is untimed at its size. With one chance at the full size, we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
+No night has run on 1,000 machines. At the first full night we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
