@@ -65,7 +65,9 @@ def test_a_throttle_that_ends_in_a_pause_lets_its_process_go_on(sleepers):
 def test_a_small_run_slows_its_executors_checks_its_answers_and_ends_with_one_figure(tmp_path):
     size = ("--machines", 4, "--memory", "1g", "--scale", 1, "--queries", 4, "--warm-up", 2, "--rest", 0)
     run = bench("pace", *size, "--work", tmp_path)
-    assert run.returncode == 0, run.stdout + run.stderr
+    logs = (file for file in tmp_path.glob("logs-*/**/*") if file.is_file())
+    ends = "".join(f"\n{file}:\n{file.read_text(errors='replace')[-3000:]}" for file in logs)
+    assert run.returncode == 0, run.stdout + run.stderr + ends
     assert "All 4 answers match DuckDB" in run.stdout
     line = r"wall (\S+) s; executors' CPU (\S+) s; pace (\S+);.* mean speed (\S+)"
     wall, cpu, pace, speed = map(float, re.search(line, run.stdout).groups())

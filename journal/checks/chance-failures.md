@@ -77,3 +77,8 @@ These margins were measured on a busy computer, and left alone:
 | The same, an analyst's limit | By reading | It read the gauges once, when the night might not have handed in its second query | It waits until a query is waiting |
 | `KilledLoadsTest` | By reading | A racer could be killed before it had acknowledged any load | It counts calls from the first acknowledgement |
 | The same, on HDFS | By reading | With its long leases, no test of the store renewed one on HDFS | `HdfsDiskTest` touches a file again |
+
+## A failure whose cause is not known
+
+In 1 of 28 shaken runs of `test_pace.py`, one of four executors died during the timed night. Its logs were deleted with the job's folder, and the 25 runs that would have kept them all passed.
+We suppose that it was given up for its silence, since the shaker holds threads for two seconds and the benchmark also pauses the process. A crash is not ruled out. The test now prints the ends of the logs when it fails.
