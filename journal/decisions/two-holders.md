@@ -74,6 +74,18 @@ A loss still has each fact made again, and begins the reductions in flight anew.
 
 That is **1.27 times the pace, where we wanted 1.5** and the model promised 1.8. It ran on a quiet 32-core machine, and 6 answers were checked in each run.
 There the old build moves its shards in a second, and not in 22. The median executor had no queue, so the 30 to 64 queries in flight may be too few for executors of one core. That was not tried.
+One later run of `ebc35bdb`, with seed 2, took 60 s at a pace of 0.543. It was on another machine and not in turn with the old build. The new order and the spares were never timed each by itself.
+
+On even machines no night lost over 5%. These are the seconds of `bench/run race --small --peers`, three times in turn on the quiet machine, with all of this round's changes. Spares were sent in every night of the new build, and the 10 checked answers of each were right.
+
+| Night | `03198fe9` | `ebc35bdb` | Ratio of the medians | The same for CPU time | Sending the spares, s |
+|---|--:|--:|--:|--:|--:|
+| Varied | 45.1, 39.0, 35.4 | 34.5, 33.3, 32.9 | 0.85 | 0.85 | 2 to 3 |
+| Securities | 53.2, 48.6, 48.1 | 49.4, 48.8, 49.9 | 1.02 | 1.02 | 4 to 5 |
+| Layered | 134.2, 117.5, 122.3 | 113.9, 117.9, 120.9 | 0.96 | 0.96 | 7 to 10 |
+| Unseen | 62.3, 63.1, 65.6 | 67.1, 64.9, 64.2 | 1.03 | 1.05 | 5 to 6 |
+
+The host disturbed the old build's first round. Without that round the ratios are 0.89, 1.02, 1.00 and 1.00. The standard size was not timed.
 
 [At full size](../measurements/the-second-full-night.md) no executor had a queue once the spares were there, and a loss cost 6 s and no row. But the spares came only after the covering queries had nearly ended, and then the gateway set the pace.
 

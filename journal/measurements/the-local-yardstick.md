@@ -26,7 +26,7 @@ Two later runs lost 231 and 429 CPU seconds that way, and their times say nothin
 - Even machines are only 0.65 to 0.8 busy. The daemons' two CPUs were nearly full meanwhile, and the gateway used over one. A build that never waited for a slow machine could meet that limit first. More rows for each query would lift it.
 - Up to 12 reductions at a time waited for memory for bitmaps. At full size 62 did.
 - A paused executor stops all its threads for up to 38 ms, while a host takes each core by itself.
-- 28 executors have not been run.
+- 28 executors have not been run. [Two builds](../decisions/two-holders.md#what-it-gained) were timed on 26.
 
 ## Choices
 
