@@ -321,6 +321,13 @@ Two holders and the cures of the start and the end all answer faults that only t
 
 [It ended in 367 s](the-second-full-night.md). The machines were held for 17 minutes: 4 to start them and copy the build, 4 to make and load the tables, 2 for the restart, 6 for the night and 1 for the sample.
 
+## 1,000 machines of 1 core
+
+**The question.** Do the triangle and 200 queries, some of them layered, end with right answers on 1,000 machines while ten lose power, and where does the time go?
+The only try stalled. Above 512 executors even bulk data is relayed, and one computer has the memory for about 60. Nor can it show what 1,000 DataNodes, supervisors and executors ask of the coordinators.
+
+**A question before it, for at most 16 machines.** Do the same steps run through on machines of 1 core and 4 GB, with layered queries and several power cuts? No such machine has run since the spares were built.
+
 ## What was not run
 
 No night has run on 1,000 machines. At the first full night we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
