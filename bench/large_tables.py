@@ -40,14 +40,16 @@ class LargeWorkload:
     replaced: str
 
 
+TIDEMARK = LargeWorkload(
+    engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql",
+    ("transfers", "accounts", "devices"),
+    "triangle",
+    "ts < TIMESTAMP_NTZ '2026-10-02 00:00:00'",
+    "accounts",
+)
 LARGE_WORKLOADS = {
-    "varied": LargeWorkload(
-        engine.ROOT / "store/src/main/resources/hypercube/store/tidemark.sql",
-        ("transfers", "accounts", "devices"),
-        "triangle",
-        "ts < TIMESTAMP_NTZ '2026-10-02 00:00:00'",
-        "accounts",
-    ),
+    "varied": TIDEMARK,
+    "mixed": TIDEMARK,
     "securities": LargeWorkload(
         FOLDER / "securities-cluster.sql",
         tuple(SECURITIES_TABLES.split()),

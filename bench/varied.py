@@ -164,9 +164,11 @@ class Hunt:
             "top": (f"t1.src, {sent}", "GROUP BY t1.src\nORDER BY sent DESC, t1.src\nLIMIT 100\n"),
         }[self.form["output"]]
 
-    def sql(self):
+    def sql(self, ctes=None):
+        """`ctes` must define `moves`, which the hunt then follows in place of the transfers."""
         style, (select, tail) = self.form["style"], self.output()
-        head = "WITH moves AS (SELECT * FROM transfers WHERE src <> dst)\n" if style == "with" else ""
+        ctes = ctes or (style == "with" and "moves AS (SELECT * FROM transfers WHERE src <> dst)")
+        head = f"WITH {ctes}\n" if ctes else ""
         (first, own), *others = [
             (f"{'moves' if head and table == 'transfers' else table} {alias}", on)
             for alias, (table, on) in self.tables.items()

@@ -32,6 +32,7 @@ NEWEST_TRADES = ("trades", "traded_at >= TIMESTAMP_NTZ '2026-06-29 00:00:00'")
 
 WORKLOADS = {
     "varied": Workload("varied.py", newest_day=NEWEST_TRANSFERS),
+    "mixed": Workload("mixed.py", newest_day=NEWEST_TRANSFERS),
     "layered": Workload("layered.py", "remittances.sql", NEWEST_MOVEMENTS),
     "marketplace": Workload("marketplace.py", "marketplace.sql", NEWEST_ORDERS),
     "airline": Workload("airline.py", "airline.sql"),
