@@ -328,6 +328,9 @@ The only try stalled. Above 512 executors even bulk data is relayed, and one com
 
 **A question before it, for at most 16 machines.** Do the same steps run through on machines of 1 core and 4 GB, with layered queries and several power cuts? No such machine has run since the spares were built.
 
+**No more than 500 machines could be had that day.** So the questions for 500 are: does the same night end with right answers when everything is relayed, as it is above 512 executors (`directPeers = 0`)?
+And does it with default settings, under which Spark's shuffles still connect each pair of so many machines?
+
 ## What was not run
 
 No night has run on 1,000 machines. At the first full night we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
