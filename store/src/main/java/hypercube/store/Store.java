@@ -3,6 +3,7 @@ package hypercube.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.layout.LayoutDesign;
@@ -13,6 +14,7 @@ import hypercube.store.version.LayoutDesignFile;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.PublishQueue;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.TableLifetimes;
 import hypercube.store.version.VersionHistory;
@@ -52,6 +54,10 @@ public final class Store {
     /** The Hadoop setting for how long a dead process's pins and half-done loads are respected. */
     public static final String LEASE_SECONDS = "hypercube.lease.seconds";
 
+    /** A slow writer holds up the others of its process for this fraction of a lease: ten seconds, by default. */
+    private static final int HOLDS_IN_A_LEASE = 30;
+
+    private static final int SAMPLED_SNAPSHOTS = 8;
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
     private static final Map<Path, Store> OPEN = new ConcurrentHashMap<>();
 
@@ -76,8 +82,9 @@ public final class Store {
         this.fence = new WriterFence(disk);
         this.lifetimes = new TableLifetimes(history);
         this.snapshots = Suppliers.memoize(() -> new SnapshotMetadata(disk, history));
-        this.publisher =
-                Suppliers.memoize(() -> new VersionPublisher(disk, history, leases, pins, snapshots.get(), fence));
+        var queue = new PublishQueue(leaseTerm.dividedBy(HOLDS_IN_A_LEASE));
+        this.publisher = Suppliers.memoize(
+                () -> new VersionPublisher(disk, history, leases, pins, snapshots.get(), fence, queue));
         this.collector = Suppliers.memoize(() -> new OrphanFileCollector(disk, history, pins, snapshots.get()));
     }
 
@@ -369,10 +376,13 @@ public final class Store {
         }
     }
 
-    /** Reading a snapshot that lacks checksums gives all snapshots theirs. Damage must not stop a load, which may mend it. */
+    /**
+     * Reading a snapshot that lacks checksums gives all snapshots theirs. A build without checksums gave them to none, so a
+     * few tell. Damage must not stop a load, which may mend it.
+     */
     private void migrateIfNeeded() throws IOException {
         for (LoadVersion latest : history.latestVersion().stream().toList()) {
-            for (Snapshot snapshot : latest.tables().values()) {
+            for (Snapshot snapshot : Iterables.limit(latest.tables().values(), SAMPLED_SNAPSHOTS)) {
                 try {
                     snapshots.get().read(snapshot);
                 } catch (IOException | CodedException failure) {

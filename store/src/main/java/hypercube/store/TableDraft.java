@@ -177,6 +177,9 @@ public final class TableDraft {
         tablesRead.clear();
         base = snapshotIn(tables);
         found = now;
+        for (Snapshot own : ownersIn(tables)) {
+            publisher.snapshots().sizeOf(own); // Now, so that no other writer waits while they are read.
+        }
     }
 
     /** False if the table has changed in a way that the statement must be run again for. */
@@ -231,21 +234,23 @@ public final class TableDraft {
         return snapshot.isEmpty() ? Optional.empty() : publisher.snapshots().readUnlessDamaged(snapshot.get());
     }
 
+    /** All that the analyst who owns this table has. None if it is everybody's. */
+    private List<Snapshot> ownersIn(Map<String, Snapshot> tables) {
+        return name.owner().stream()
+                .flatMap(owner -> tables.entrySet().stream()
+                        .filter(table -> table.getKey().startsWith(owner)
+                                && TableName.parse(table.getKey()).owner().equals(name.owner())))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
     private void requireWithinAllowance(Map<String, Snapshot> tables) throws IOException {
+        List<Snapshot> own = ownersIn(tables);
         long bytes = 0;
-        int names = 0;
-        for (var table : tables.entrySet()) {
-            if (name.owner().isPresent()
-                    && TableName.parse(table.getKey()).owner().equals(name.owner())) {
-                bytes += publisher
-                        .snapshots()
-                        .readUnlessDamaged(table.getValue())
-                        .map(own -> own.bytes() + own.traits().characters())
-                        .orElse(0L);
-                names++;
-            }
+        for (Snapshot snapshot : own) {
+            bytes += publisher.snapshots().sizeOf(snapshot);
         }
-        if (bytes > MOST_OWN_BYTES || names > MOST_OWN_NAMES) {
+        if (bytes > MOST_OWN_BYTES || own.size() > MOST_OWN_NAMES) {
             throw new CodedException(
                     ErrorCode.FORBIDDEN,
                     "An analyst may keep %d tables and views, of %d MB in all. Drop some, or publish the rows with --out."

@@ -8,12 +8,16 @@ import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.PublishQueue;
+import hypercube.store.version.PublishTurn;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
 import hypercube.store.version.WriterFence;
+import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
@@ -29,8 +33,13 @@ record VersionPublisher(
         Leases leases,
         VersionPins pins,
         SnapshotMetadata snapshots,
-        WriterFence fence) {
+        WriterFence fence,
+        PublishQueue queue) {
     private static final int MOST_RACES_LOST = 1000;
+    private static final int RACES_BEFORE_A_TURN = 2;
+
+    /** A writer that has claimed the next number holds the others up for so many times its last attempt, at most. */
+    private static final int ATTEMPTS_IN_A_TURN = 3;
 
     interface Revision {
         /**
@@ -58,35 +67,64 @@ record VersionPublisher(
     Optional<Receipt> publish(
             LoadTransaction transaction, Set<String> changed, PublishConditions conditions, Revision revision)
             throws IOException {
-        for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
+        int lost = 0;
+        Duration lastAttempt = Duration.ZERO;
+        while (true) {
             transaction.turn().giveWay(changed);
-            history.latestByListing();
-            try (VersionPin base = pins.pinLatest().orElse(null)) {
-                long latest = base == null ? 0 : base.version().number();
-                Optional<Receipt> repeated = check(conditions, latest);
-                if (repeated.isPresent()) {
-                    return repeated;
-                }
-                if (latest == 0 && history.isBeingRestored() && history.latest() == 0) {
-                    throw new CodedException(
-                            ErrorCode.STORAGE_UNAVAILABLE,
-                            "A restore of this store has not finished. Wait for it, or run it again.");
-                }
-                SortedMap<String, Snapshot> tables =
-                        new TreeMap<>(base == null ? Map.of() : base.version().tables());
-                history.announce(latest + 1);
-                if (!revision.applyTo(tables, latest + 1)) {
-                    return Optional.empty();
-                }
-                Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-                LoadVersion version = new LoadVersion(latest + 1, transaction.id(), now, conditions.key(), tables);
-                if (transaction.publish(version)) {
-                    history.witness(version.number());
-                    return Optional.of(new Receipt(version, false));
+            Closeable inProcess = queue.enter();
+            try (inProcess;
+                    var forNumber = new PublishTurn(leases, transaction.id())) {
+                while (!transaction.turn().mustGiveWay(changed)) {
+                    if (lost < RACES_BEFORE_A_TURN) {
+                        forNumber.giveWay(PublishTurn.NEXT_NUMBER);
+                    } else {
+                        forNumber.claim(PublishTurn.NEXT_NUMBER, lastAttempt.multipliedBy(ATTEMPTS_IN_A_TURN));
+                    }
+                    long began = System.nanoTime();
+                    Attempt attempt = attempt(transaction, conditions, revision);
+                    if (!attempt.hasLostRace()) {
+                        return attempt.receipt();
+                    } else if (++lost == MOST_RACES_LOST) {
+                        throw new CodedException(
+                                ErrorCode.LIMIT_REACHED, "Too many loads are racing; try again later.");
+                    }
+                    lastAttempt = Duration.ofNanos(System.nanoTime() - began);
                 }
             }
         }
-        throw new CodedException(ErrorCode.LIMIT_REACHED, "Too many loads are racing; try again later.");
+    }
+
+    /** @param receipt empty if the race was lost, or the revision could not be applied */
+    private record Attempt(boolean hasLostRace, Optional<Receipt> receipt) {}
+
+    private Attempt attempt(LoadTransaction transaction, PublishConditions conditions, Revision revision)
+            throws IOException {
+        history.latestByListing();
+        try (VersionPin base = pins.pinLatest().orElse(null)) {
+            long latest = base == null ? 0 : base.version().number();
+            Optional<Receipt> repeated = check(conditions, latest);
+            if (repeated.isPresent()) {
+                return new Attempt(false, repeated);
+            }
+            if (latest == 0 && history.isBeingRestored() && history.latest() == 0) {
+                throw new CodedException(
+                        ErrorCode.STORAGE_UNAVAILABLE,
+                        "A restore of this store has not finished. Wait for it, or run it again.");
+            }
+            SortedMap<String, Snapshot> tables =
+                    new TreeMap<>(base == null ? Map.of() : base.version().tables());
+            history.announce(latest + 1);
+            if (!revision.applyTo(tables, latest + 1)) {
+                return new Attempt(false, Optional.empty());
+            }
+            Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+            LoadVersion version = new LoadVersion(latest + 1, transaction.id(), now, conditions.key(), tables);
+            if (!transaction.publish(version)) {
+                return new Attempt(true, Optional.empty());
+            }
+            history.witness(version.number());
+            return new Attempt(false, Optional.of(new Receipt(version, false)));
+        }
     }
 
     /**

@@ -56,6 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotMetadata {
     private static final ObjectMapper JSON = JsonMappers.create();
     private static final int CACHED_SNAPSHOTS = 256;
+    private static final int CACHED_SIZES = 100_000;
     private static final int CACHED_FOLDERS = 4096;
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotMetadata.class);
 
@@ -76,6 +77,8 @@ public final class SnapshotMetadata {
     }
 
     private final Map<Snapshot, Listed> contents = Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
+
+    private final Map<Snapshot, Long> sizes = Collections.synchronizedMap(new LRUMap<>(CACHED_SIZES, 16));
 
     /** Those of the snapshots in {@link #contents}, by their names. */
     private final Map<String, FileList> lists = new MapMaker().weakValues().makeMap();
@@ -146,6 +149,18 @@ public final class SnapshotMetadata {
             }
             return Optional.empty();
         }
+    }
+
+    /** The bytes of a snapshot's files and the characters of its text, or 0 if it is damaged. Many are remembered. */
+    public long sizeOf(Snapshot snapshot) throws IOException {
+        Long known = sizes.get(snapshot);
+        if (known != null) {
+            return known;
+        }
+        Optional<Long> size = readUnlessDamaged(snapshot)
+                .map(table -> table.bytes() + table.traits().characters());
+        size.ifPresent(found -> sizes.put(snapshot, found));
+        return size.orElse(0L);
     }
 
     private Listed listed(Snapshot snapshot) throws IOException {

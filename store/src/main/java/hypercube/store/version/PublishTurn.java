@@ -19,8 +19,14 @@ import org.apache.commons.lang3.StringUtils;
  *
  * <p>A place is a lease for each table, named {@code turn-TABLE-TICKET}. A transaction has one ticket for all of its tables,
  * and waits only for lower ones, so no two wait for each other.
+ *
+ * <p>Writers of different tables still race for a version's number. One that keeps losing claims a separate turn, for
+ * {@link #NEXT_NUMBER}. Nobody waits for a table while holding that.
  */
 public final class PublishTurn implements AutoCloseable {
+    /** Stands in for the tables in the one queue that all writers heed. No table has this name. */
+    public static final Set<String> NEXT_NUMBER = Set.of("*");
+
     private static final String PREFIX = "turn-";
     private static final int TABLE_DIGITS = 16;
     private static final int NUMBER_DIGITS = 12;
@@ -38,7 +44,7 @@ public final class PublishTurn implements AutoCloseable {
     private final List<Leases.Lease> place = new ArrayList<>();
     private String ticket;
 
-    PublishTurn(Leases leases, String id) {
+    public PublishTurn(Leases leases, String id) {
         this.leases = leases.withTermAtMost(TERM);
         this.id = id;
     }
@@ -47,12 +53,17 @@ public final class PublishTurn implements AutoCloseable {
     public void giveWay(Set<String> tables) throws IOException {
         if (!place.isEmpty()) {
             awaitLowerTickets(tables);
-        } else if (!ticketsFor(tables).isEmpty()) {
+        } else if (mustGiveWay(tables)) {
             claim(tables, Duration.ZERO);
         }
     }
 
-    /** Waits in the same way, and then has the others wait, for some work and its publication. */
+    /** Whether others have begun to queue for one of the tables, and this transaction has no place among them. */
+    public boolean mustGiveWay(Set<String> tables) throws IOException {
+        return place.isEmpty() && !ticketsFor(tables).isEmpty();
+    }
+
+    /** Waits as {@link #giveWay} does, and then has the others wait, for some work and its publication. */
     public void claim(Set<String> tables, Duration work) throws IOException {
         if (place.isEmpty()) {
             long last = ticketsFor(tables).stream()
