@@ -240,8 +240,10 @@ public record Backup(Path folder, Configuration hadoop) {
             if (target.renameFolder(manifests, VersionHistory.VERSIONS)) {
                 return true;
             }
-            if (!FileChecksum.of(target.read(VersionHistory.manifestOf(1)))
-                    .confirms(inventory.files().get(VersionHistory.manifestOf(1)))) {
+            String newest = VersionHistory.manifestOf(inventory.latest());
+            if (!target.exists(newest)
+                    || !FileChecksum.of(target.read(newest))
+                            .confirms(inventory.files().get(newest))) {
                 for (long number : inventory.absent()) {
                     target.delete(VersionHistory.EXPIRED + "/" + number);
                 }

@@ -1,5 +1,8 @@
 package hypercube.store;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.DiskChecksums;
@@ -8,13 +11,13 @@ import hypercube.store.disk.ParallelIo;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.ManifestPack;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.output.TeeOutputStream;
@@ -33,13 +37,13 @@ import org.apache.hadoop.fs.ChecksumException;
  * What a copy of a store consists of. It has the manifests of all versions up to its latest, since those remember the
  * keys and the numbers, and the files of the versions that can be read in it.
  *
- * @param absent the versions that are copied without their files, and so have expired in the copy
+ * @param absent the versions that are copied without their files, and so have expired in the copy, unless a pack says so
  * @param files each with the checksum that its copy must have
  * @param nights by the folder of each named night, what it held when the backup began
  */
 public record Inventory(
         long latest, List<Long> absent, SortedMap<String, FileChecksum> files, SortedMap<String, NightListing> nights) {
-    private static final Pattern NAME = Pattern.compile("versions/[0-9]+|data/[\\w-]+/[\\w-][\\w.-]*");
+    private static final Pattern NAME = Pattern.compile("versions/[0-9]+(-[0-9]+\\.gz)?|data/[\\w-]+/[\\w-][\\w.-]*");
     private static final int FILES_AT_ONCE = 8;
 
     public Inventory {
@@ -65,15 +69,21 @@ public record Inventory(
             }
         }
         long latest = versions.get(versions.size() - 1).number();
+        files.putAll(history.filesFor(versions));
         Set<Long> present = versions.stream().map(LoadVersion::number).collect(Collectors.toSet());
-        List<Long> absent = new ArrayList<>();
-        for (long number = 1; number <= latest; number++) {
-            files.put(VersionHistory.manifestOf(number), FileChecksum.of(history.storedManifest(number)));
-            if (!present.contains(number)) {
-                absent.add(number);
-            }
-        }
+        List<Long> absent = unpacked(latest, files)
+                .filter(number -> !present.contains(number))
+                .toList();
         return new Inventory(latest, absent, files, new TreeMap<>());
+    }
+
+    /** The versions that none of the packs among the files has. */
+    private static Stream<Long> unpacked(long latest, SortedMap<String, FileChecksum> files) {
+        RangeSet<Long> packed = TreeRangeSet.create();
+        files.keySet().stream()
+                .flatMap(name -> ManifestPack.named(name).stream())
+                .forEach(pack -> packed.add(Range.closed(pack.first(), pack.last())));
+        return LongStream.rangeClosed(1, latest).boxed().filter(number -> !packed.contains(number));
     }
 
     /** Names the table whose snapshot is damaged, and the ways out. */
@@ -102,7 +112,7 @@ public record Inventory(
 
     /** How many versions can be read in the copy. */
     public long versions() {
-        return latest - absent.size();
+        return unpacked(latest, files).count() - absent.size();
     }
 
     /**
@@ -138,7 +148,7 @@ public record Inventory(
     boolean isHeldBy(StoreDisk store, VersionHistory history) throws IOException {
         List<Long> readable =
                 history.readable().stream().map(LoadVersion::number).toList();
-        List<Long> present = LongStream.rangeClosed(1, latest).boxed().collect(Collectors.toList());
+        List<Long> present = unpacked(latest, files).collect(Collectors.toList());
         present.removeAll(Set.copyOf(absent));
         DiskChecksums checksums = DiskChecksums.of(store);
         try {

@@ -14,6 +14,7 @@ import hypercube.store.version.LayoutDesignFile;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.ManifestPacker;
 import hypercube.store.version.PublishQueue;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.TableLifetimes;
@@ -21,6 +22,7 @@ import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
 import hypercube.store.version.WriterFence;
+import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,7 +177,9 @@ public final class Store {
     public Inventory listForBackup(Optional<Long> version, String name, Duration length) {
         var nights = nightsFor(version);
         return whilePinned(version, versions -> {
-            versions.forEach(kept -> keep(kept.number(), name, length));
+            long newest = versions.get(versions.size() - 1).number();
+            keep(newest, name, length);
+            pins.keepForCopy(version.isPresent() ? 0 : newest, holderNamed(name), length);
             return Inventory.of(versions, history, snapshots.get()).with(nights);
         });
     }
@@ -303,7 +307,9 @@ public final class Store {
             }
             LoadTransaction.fenceDead(disk, leases);
             snapshots.get().addMissingChecksums();
-            return new ExpiryResult(expired, held, collector.get().collect());
+            long deleted = collector.get().collect();
+            packIfPossible();
+            return new ExpiryResult(expired, held, deleted);
         });
     }
 
@@ -343,30 +349,22 @@ public final class Store {
     }
 
     private <T> T whilePinned(Optional<Long> version, IOFunction<List<LoadVersion>, T> action) {
-        List<VersionPin> held = new ArrayList<>();
-        try {
-            onDisk(history::latestByListing);
-            held.add(version.map(this::pin)
+        return onDisk(() -> {
+            history.latestByListing();
+            try (VersionPin pin = version.map(this::pin)
                     .or(this::pinLatest)
-                    .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet.")));
-            long newest = held.get(0).version().number();
-            for (LoadVersion older : version.isPresent() ? List.<LoadVersion>of() : versions()) {
-                try {
-                    if (older.number() < newest) {
-                        held.add(held.size() - 1, pin(older.number()));
-                    }
-                } catch (CodedException expiredMeanwhile) {
-                    if (expiredMeanwhile.code() != ErrorCode.UNKNOWN_VERSION) {
-                        throw expiredMeanwhile;
-                    }
+                    .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet."))) {
+                long newest = pin.version().number();
+                Closeable held = pins.holdForCopy(version.isPresent() ? 0 : newest);
+                try (held) {
+                    List<LoadVersion> versions = new ArrayList<>(version.isPresent() ? List.of() : history.readable());
+                    versions.removeIf(other -> other.number() >= newest);
+                    versions.add(pin.version());
+                    snapshots.get().addMissingChecksums();
+                    return action.apply(versions);
                 }
             }
-            snapshots.get().addMissingChecksums();
-            return onDisk(
-                    () -> action.apply(held.stream().map(VersionPin::version).toList()));
-        } finally {
-            held.forEach(VersionPin::close);
-        }
+        });
     }
 
     private void prepareToPublish() throws IOException {
@@ -397,6 +395,15 @@ public final class Store {
             collector.get().collect();
         } catch (IOException | CodedException failure) {
             LOG.warn("Cannot collect what a crashed load left; the next expiry will", failure);
+        }
+    }
+
+    /** A pack needs room, and an expiry must work in a store that has none. */
+    private void packIfPossible() {
+        try {
+            new ManifestPacker(disk, history, leases, pins).run();
+        } catch (IOException | CodedException failure) {
+            LOG.warn("Cannot pack the manifests of expired versions; the next expiry will", failure);
         }
     }
 

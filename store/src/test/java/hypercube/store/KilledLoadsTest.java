@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
@@ -191,7 +190,7 @@ class KilledLoadsTest {
             }
             Object answer = proceed.call();
             if (call.startsWith("makeFolder[drafts/")) {
-                draft.set(StringUtils.substringBetween(call, "[", "]"));
+                draft.set("drafts/" + call.split("[/\\]]")[1]);
             } else if (call.equals("delete[" + draft.get() + "]")) {
                 draft.remove();
             }

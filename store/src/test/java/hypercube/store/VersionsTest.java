@@ -195,9 +195,9 @@ class VersionsTest {
             assertEquals(
                     List.of(
                             "catchUp[versions]",
-                            "modified[versions/1]",
                             "exists[versions/2]",
                             "exists[versions/2.published]",
+                            "modified[versions/1]",
                             "modified[versions/1]"),
                     calls);
             assertEquals(it.store().snapshots().read(first.version().tables().get("a")), contents);

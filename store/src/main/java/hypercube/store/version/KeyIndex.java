@@ -38,12 +38,12 @@ final class KeyIndex {
     }
 
     private final StoreDisk disk;
-    private final IOFunction<Long, Optional<LoadVersion>> manifests;
+    private final IOFunction<Long, Optional<VersionManifest>> manifests;
     private final Map<Long, Block> blocks = new ConcurrentHashMap<>();
     private volatile long beforeRecentKeys;
 
     /** @param manifests gives nothing for a version that has been given up */
-    KeyIndex(StoreDisk disk, IOFunction<Long, Optional<LoadVersion>> manifests) {
+    KeyIndex(StoreDisk disk, IOFunction<Long, Optional<VersionManifest>> manifests) {
         this.disk = disk;
         this.manifests = manifests;
     }
@@ -52,7 +52,7 @@ final class KeyIndex {
         beforeRecentKeys = version;
     }
 
-    Optional<LoadVersion> find(String key, boolean isRecent, long latest) throws IOException {
+    Optional<Long> find(String key, boolean isRecent, long latest) throws IOException {
         long excluded = isRecent ? beforeRecentKeys : 0;
         long wanted = hashOf(key);
         for (long number = latest; number > excluded; ) {
@@ -60,11 +60,13 @@ final class KeyIndex {
             for (; number >= block.first && number > excluded; number--) {
                 int place = (int) (number - block.first);
                 if (block.hashes.get(place) == UNKNOWN || block.hashes.get(place) == wanted) {
-                    Optional<LoadVersion> version = manifests.apply(number);
-                    version.ifPresent(known -> block.hashes.set(
-                            place, known.key().map(KeyIndex::hashOf).orElse(NO_KEY)));
-                    if (version.flatMap(LoadVersion::key).equals(Optional.of(key))) {
-                        return version;
+                    Optional<VersionManifest> version = manifests.apply(number);
+                    Optional<String> found = version.map(VersionManifest::key);
+                    if (version.isPresent()) {
+                        block.hashes.set(place, found.map(KeyIndex::hashOf).orElse(NO_KEY));
+                    }
+                    if (found.equals(Optional.of(key))) {
+                        return Optional.of(number);
                     }
                 }
             }
@@ -88,9 +90,10 @@ final class KeyIndex {
     }
 
     private Optional<long[]> savedHashesOf(Block block) throws IOException {
-        Optional<String> lastLoad = manifests.apply(block.last()).map(LoadVersion::load);
+        Optional<String> lastLoad = manifests.apply(block.last()).map(VersionManifest::load);
         try {
-            return VersionManifest.readSealed(disk.read(block.file()), Fields.class)
+            return SealedJson.FIRST
+                    .read(disk.read(block.file()), Fields.class)
                     .filter(fields -> lastLoad.isPresent() && lastLoad.get().equals(fields.lastLoad))
                     .map(Fields::hashes);
         } catch (IOException unusable) {
@@ -109,7 +112,7 @@ final class KeyIndex {
             try {
                 String lastLoad = manifests.apply(block.last()).orElseThrow().load();
                 disk.makeFolder(VersionHistory.KEYS);
-                disk.write(block.file(), VersionManifest.writeSealed(new Fields(lastLoad, hashes)));
+                disk.write(block.file(), SealedJson.FIRST.write(new Fields(lastLoad, hashes)));
             } catch (IOException | RuntimeException failure) {
                 LOG.warn("Cannot save {}; the next process will", disk.path(block.file()), failure);
             }

@@ -23,7 +23,7 @@ public record LayoutDesignFile(StoreDisk disk, VersionHistory history) {
     public Optional<LayoutDesign> read() throws IOException {
         Optional<Fields> found;
         try {
-            found = VersionManifest.readSealed(disk.read(NAME), Fields.class);
+            found = SealedJson.FIRST.read(disk.read(NAME), Fields.class);
         } catch (FileNotFoundException | ChecksumException unusable) {
             return Optional.empty();
         }
@@ -35,7 +35,7 @@ public record LayoutDesignFile(StoreDisk disk, VersionHistory history) {
         for (LoadVersion latest : history.latestVersion().stream().toList()) {
             disk.makeFolder(FOLDER);
             disk.delete(NAME);
-            disk.write(NAME, VersionManifest.writeSealed(new Fields(latest.number(), latest.load(), design)));
+            disk.write(NAME, SealedJson.FIRST.write(new Fields(latest.number(), latest.load(), design)));
             disk.sync(FOLDER);
         }
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class LoadTransaction implements AutoCloseable {
     private static final String DRAFTS = "drafts";
     private static final String LOADING = "loading-";
     private static final String BORROWS = "borrows-";
+    private static final String AFTER = "after-";
     private static final Logger LOG = LoggerFactory.getLogger(LoadTransaction.class);
 
     private final StoreDisk disk;
@@ -45,7 +47,8 @@ public final class LoadTransaction implements AutoCloseable {
         this.turn = new PublishTurn(leases, id);
         this.lease = leases.take(LOADING + id);
         try {
-            for (String folder : List.of(VersionHistory.VERSIONS, draftOf(id), folder())) {
+            String start = draftOf(id) + "/" + AFTER + history.newestSeen();
+            for (String folder : List.of(VersionHistory.VERSIONS, start, folder())) {
                 disk.makeFolder(folder);
             }
         } catch (IOException failure) {
@@ -63,6 +66,21 @@ public final class LoadTransaction implements AutoCloseable {
 
     static String draftOf(String id) {
         return DRAFTS + "/" + id;
+    }
+
+    /** No open transaction will try to publish this version or an earlier one. One that does not say so may try any. */
+    static long oldestStart(StoreDisk disk) throws IOException {
+        long oldest = Long.MAX_VALUE;
+        for (String id : open(disk)) {
+            Optional<Long> start = disk.list(draftOf(id)).stream()
+                    .filter(entry -> entry.name().startsWith(AFTER))
+                    .map(entry -> Long.valueOf(entry.name().substring(AFTER.length())))
+                    .findAny();
+            if (start.isPresent() || disk.exists(draftOf(id))) {
+                oldest = Math.min(oldest, start.orElse(0L));
+            }
+        }
+        return oldest;
     }
 
     /** Ends the loads whose leases have lapsed, and says whether there were any. */
@@ -128,8 +146,9 @@ public final class LoadTransaction implements AutoCloseable {
      */
     public boolean publish(LoadVersion version) throws IOException {
         String manifest = draftOf(id) + "/" + fence.draftNameOf(version.number());
+        byte[] bytes = history.manifestFor(version).encode();
         disk.sync(folder());
-        disk.write(manifest, VersionManifest.encode(version));
+        disk.write(manifest, bytes);
         fence.requireNoSuccessor();
         mayBePublished = true;
         try {

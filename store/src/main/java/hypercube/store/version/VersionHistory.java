@@ -1,44 +1,35 @@
 package hypercube.store.version;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.store.disk.DiskChecksums;
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.commons.collections4.map.LRUMap;
-import org.apache.commons.lang3.Strings;
-import org.apache.hadoop.fs.ChecksumException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The published versions: {@code versions/N} is the manifest of N, and {@code expired/N} says that its data may be
- * gone. The store never changes or deletes a manifest. So it can be cached, its key is remembered, and a load that slept
- * through newer versions can never take the number of an expired one. Only an operator who restores a backup does, which
- * shows in the newest manifest's time.
+ * gone. Both give way to a {@link ManifestPack} in the end. The store never changes or forgets a version. So it can be
+ * cached, its key is remembered, and its number is never taken again. Only an operator who restores a backup does that,
+ * which shows in the newest manifest's time.
  *
  * <p>A missing manifest does not show that its version never was. So {@code versions/N.published} witnesses that N was
- * published, and {@code expired/N} that N + 1 was. The empty store counts as version 0, whose mark outlives the loss of
+ * published, and the expiry of N that N + 1 was. The empty store counts as version 0, whose mark outlives the loss of
  * all that is in {@code versions}. A version with a witness and no manifest is CORRUPT_STORE to whoever needs it.
- * An operator gives up an expired version's manifest, and with it its key, by writing {@value #GIVEN_UP} in its place.
  *
- * <p>Manifests add up for ever, so a process lists them only at its first look. A load leaves {@code attempts/N} before it
+ * <p>There may be many manifests, so a process lists them only at its first look. A load leaves {@code attempts/N} before it
  * tries to publish N, and deletes only lower ones. The highest attempt therefore says how far a later look must go.
  */
 public final class VersionHistory {
@@ -50,10 +41,7 @@ public final class VersionHistory {
     /** Exists while a restore puts files and marks of expiry in place, ahead of their versions. */
     public static final String RESTORING = EXPIRED + "/restoring";
 
-    private static final String PUBLISHED = ".published";
-    private static final String GIVEN_UP = "given up";
-    private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
-    private static final int CACHED_MANIFESTS = 16384;
+    static final String PUBLISHED = ".published";
 
     /** Beyond so many, listing the versions is quicker than asking for each. */
     private static final int MOST_PROBED = 64;
@@ -61,11 +49,11 @@ public final class VersionHistory {
     private static final Logger LOG = LoggerFactory.getLogger(VersionHistory.class);
 
     private final StoreDisk disk;
-    private final Map<Long, LoadVersion> manifests = Collections.synchronizedMap(new LRUMap<>(CACHED_MANIFESTS));
     private final Map<String, Long> numbers = new ConcurrentHashMap<>();
     private final AtomicReference<SeenManifest> newestSeen = new AtomicReference<>(SeenManifest.NONE);
     private final AtomicLong restores = new AtomicLong();
 
+    private volatile VersionCache versions;
     private volatile KeyIndex keys;
 
     private record SeenManifest(long number, Optional<Instant> modified) {
@@ -74,16 +62,25 @@ public final class VersionHistory {
 
     public VersionHistory(StoreDisk disk) {
         this.disk = disk;
-        this.keys = new KeyIndex(disk, this::unlessGivenUp);
+        this.versions = new VersionCache(disk);
+        this.keys = new KeyIndex(disk, versions::manifest);
     }
 
     /** The latest version's number, or 0. Costs four calls to the disk unless a load was published since the last call. */
     public long latest() throws IOException {
         disk.catchUp(VERSIONS);
-        long seen = newestStillThere();
-        return seen == 0 || disk.exists(manifestOf(seen + 1)) || disk.exists(witnessOf(seen + 1))
-                ? searchBeyond(seen)
-                : seen;
+        long seen = newestSeen.get().number();
+        // In this order, since a version's successor is packed away without a trace only after the version itself.
+        boolean isLatest = seen > 0
+                && !disk.exists(manifestOf(seen + 1))
+                && !disk.exists(witnessOf(seen + 1))
+                && newestStillThere() == seen;
+        return isLatest ? seen : searchBeyond(newestStillThere());
+    }
+
+    /** A version that has been published, or 0. It does not ask the disk. */
+    long newestSeen() {
+        return newestSeen.get().number();
     }
 
     /** Like {@link #latest}, but sees past any gap, at the cost of a listing. Whoever publishes or deletes needs this. */
@@ -116,7 +113,11 @@ public final class VersionHistory {
     }
 
     private long highestAttempt() throws IOException {
-        return numbersAmong(namesIn(ATTEMPTS)).stream().reduce(0L, Math::max);
+        return attempts().stream().reduce(0L, Math::max);
+    }
+
+    private Set<Long> attempts() throws IOException {
+        return VersionListing.numbersAmong(VersionListing.namesIn(disk, ATTEMPTS).stream());
     }
 
     private boolean isWitnessed(long number) throws IOException {
@@ -135,24 +136,23 @@ public final class VersionHistory {
                 throw failure;
             }
         }
-        for (long earlier : numbersAmong(namesIn(ATTEMPTS))) {
+        for (long earlier : attempts()) {
             if (earlier < number) {
                 disk.delete(ATTEMPTS + "/" + earlier);
             }
         }
     }
 
-    /** Each witness is looked at before what it speaks of, so that a load which goes on meanwhile never looks lost. */
     private long newestWitnessed() throws IOException {
-        List<String> expired = namesIn(EXPIRED);
-        List<String> published = namesIn(VERSIONS).stream()
-                .map(name -> Strings.CS.removeEnd(name, PUBLISHED))
-                .toList();
-        long newest = numbersAmong(published).stream().reduce(0L, Math::max);
-        if (expired.stream().anyMatch(name -> RESTORING.equals(EXPIRED + "/" + name))) {
+        VersionListing listing = VersionListing.of(disk);
+        long newest = listing.newest();
+        if (listing.isRestoring()) {
             return newest;
         }
-        newest = numbersAmong(expired).stream().map(number -> number + 1).reduce(newest, Math::max);
+        // A listing can miss both a manifest that is packed meanwhile and the newer ones.
+        while (newest > 0 && isWitnessed(newest + 1)) {
+            newest++;
+        }
         // A load makes the folder of the versions before that of its files.
         return newest == 0 && !disk.list(LoadTransaction.DATA).isEmpty() && !disk.exists(VERSIONS) ? 1 : newest;
     }
@@ -164,7 +164,7 @@ public final class VersionHistory {
                 disk.touch(witnessOf(number));
                 disk.sync(VERSIONS);
             }
-            if (!disk.exists(EXPIRED + "/0")) {
+            if (!disk.exists(markOf(0))) {
                 expire(0);
             }
         } catch (IOException | RuntimeException failure) {
@@ -172,15 +172,18 @@ public final class VersionHistory {
         }
     }
 
-    /** The newest version that has been seen. If a backup has been restored since, all is forgotten, and it is 0. */
+    /**
+     * The newest version that has been seen. If a backup has been restored since, all is forgotten, and it is 0. A manifest
+     * that has been packed looks the same.
+     */
     private long newestStillThere() throws IOException {
         SeenManifest seen = newestSeen.get();
         if (seen.number() == 0
                 || seen.modified().isPresent() && seen.modified().equals(disk.modified(manifestOf(seen.number())))) {
             return seen.number();
         }
-        manifests.clear();
-        keys = new KeyIndex(disk, this::unlessGivenUp);
+        versions = new VersionCache(disk);
+        keys = new KeyIndex(disk, versions::manifest);
         restores.incrementAndGet();
         newestSeen.compareAndSet(seen, SeenManifest.NONE);
         return 0;
@@ -191,7 +194,8 @@ public final class VersionHistory {
      * with {@value #RESTORING}. One that fails can so take its mark back without harm to a rival.
      */
     public boolean isBeingRestored() throws IOException {
-        return namesIn(EXPIRED).stream().anyMatch(name -> (EXPIRED + "/" + name).startsWith(RESTORING));
+        return VersionListing.namesIn(disk, EXPIRED).stream()
+                .anyMatch(name -> (EXPIRED + "/" + name).startsWith(RESTORING));
     }
 
     /** Grows whenever a restore is noticed. It does not ask the disk. */
@@ -202,7 +206,7 @@ public final class VersionHistory {
     /** False if this version was read before a backup was restored. Costs one call to the disk. */
     boolean remembers(LoadVersion version) throws IOException {
         newestStillThere();
-        return version.equals(manifests.get(version.number()));
+        return versions.remembered(version.number()).equals(Optional.of(version));
     }
 
     public Optional<LoadVersion> latestVersion() throws IOException {
@@ -228,16 +232,18 @@ public final class VersionHistory {
     /** The versions that have not expired, oldest first. */
     public List<LoadVersion> readable() throws IOException {
         // In this order, the list holds at least the version that was the latest when it was made.
-        Set<Long> expired = numbersAmong(namesIn(EXPIRED));
+        VersionListing listing = VersionListing.of(disk);
         long latest = latestByListing();
-        manifests.keySet().removeIf(expired::contains);
-        List<LoadVersion> versions = new ArrayList<>();
+        List<LoadVersion> readable = new ArrayList<>();
         for (long number = 1; number <= latest; number++) {
-            if (number == latest || !expired.contains(number)) {
-                versions.add(manifest(number));
+            boolean isExpired = listing.marks().contains(number)
+                    || listing.packOf(number).isPresent()
+                    || !listing.manifests().contains(number) && hasExpired(number);
+            if (number == latest || !isExpired) {
+                readable.add(manifest(number));
             }
         }
-        return versions;
+        return readable;
     }
 
     /** The version, expired or not, that was published with this key. */
@@ -258,12 +264,14 @@ public final class VersionHistory {
 
     private Optional<LoadVersion> withKey(String key, boolean isRecent) throws IOException {
         long latest = latest();
-        Optional<LoadVersion> found = keys.find(key, isRecent, latest);
-        if (found.isPresent()) {
-            disk.sync(VERSIONS); // Its own load may have died just before doing so.
-            witness(found.get().number());
+        Optional<Long> number = keys.find(key, isRecent, latest);
+        if (number.isEmpty()) {
+            return Optional.empty();
         }
-        return found;
+        LoadVersion found = manifest(number.get());
+        disk.sync(VERSIONS); // Its own load may have died just before doing so.
+        witness(found.number());
+        return Optional.of(found);
     }
 
     /** The number of the version, expired or not, that a load has published. */
@@ -274,7 +282,7 @@ public final class VersionHistory {
         }
         List<Long> givenUp = new ArrayList<>();
         for (long number = latest(); number > 0; number--) {
-            Optional<LoadVersion> version = unlessGivenUp(number);
+            Optional<VersionManifest> version = versions.manifest(number);
             if (version.isEmpty()) {
                 givenUp.add(number);
             } else {
@@ -298,79 +306,60 @@ public final class VersionHistory {
 
     /** Any version that is known to have been published. */
     public LoadVersion manifest(long number) throws IOException {
-        return unlessGivenUp(number).orElseThrow(() -> corrupt(number, GIVEN_UP, ""));
+        return versions.version(number);
     }
 
-    /** Like {@link #manifest}, but empty if the version has expired and an operator has given its manifest up. */
-    private Optional<LoadVersion> unlessGivenUp(long number) throws IOException {
-        LoadVersion known = manifests.get(number);
-        if (known != null) {
-            return Optional.of(known);
-        }
-        Optional<LoadVersion> found = decode(number, read(number));
-        found.ifPresent(version -> manifests.put(number, version));
-        return found;
+    /** The manifest for the next version. It builds on none whose own file is gone. */
+    VersionManifest manifestFor(LoadVersion next) throws IOException {
+        VersionManifest manifest = versions.describe(next);
+        return manifest.delta() == null
+                        || disk.exists(manifestOf(manifest.delta().base()))
+                ? manifest
+                : VersionManifest.whole(next);
     }
 
-    /** The bytes of such a version's manifest as they are on the disk now, verified. */
-    public byte[] storedManifest(long number) throws IOException {
-        byte[] bytes = read(number);
-        decode(number, bytes);
-        return bytes;
+    /** What a pack keeps of a version, whose own file may list every table. Empty if it was given up. */
+    Optional<VersionManifest> shortestManifest(long number) throws IOException {
+        Optional<VersionManifest> stored = versions.manifest(number);
+        return stored.isPresent() && stored.get().delta() == null
+                ? Optional.of(versions.describe(manifest(number)))
+                : stored;
     }
 
-    /** A manifest's own checksum outranks a checksum file, which may be that of a lost manifest of the same number. */
-    private byte[] readDespiteChecksumFile(String manifest) throws IOException {
-        try {
-            return disk.read(manifest);
-        } catch (ChecksumException mismatch) {
-            try (InputStream in = DiskChecksums.of(disk).open(manifest)) {
-                return in.readAllBytes();
+    byte[] storedPack(ManifestPack pack) throws IOException {
+        return versions.files().stored(pack);
+    }
+
+    /**
+     * The files in {@code versions} that a copy needs, each read from the disk now and verified.
+     *
+     * @param readable those that can be read in the copy, oldest first
+     */
+    public SortedMap<String, FileChecksum> filesFor(List<LoadVersion> readable) throws IOException {
+        long latest = readable.get(readable.size() - 1).number();
+        VersionListing listing = VersionListing.of(disk);
+        Set<Long> ancestors = VersionManifest.ancestorsOf(readable);
+        SortedMap<String, FileChecksum> files = new TreeMap<>();
+        for (long number = 1; number <= latest; number++) {
+            Optional<ManifestPack> pack = listing.packOf(number).filter(any -> any.last() < latest);
+            if (pack.isPresent() && pack.get().first() == number) {
+                files.put(pack.get().file(), FileChecksum.of(storedPack(pack.get())));
+            }
+            if (pack.isEmpty()
+                    || ancestors.contains(number) && listing.manifests().contains(number)) {
+                files.put(manifestOf(number), FileChecksum.of(versions.files().stored(number)));
             }
         }
-    }
-
-    private byte[] read(long number) throws IOException {
-        try {
-            return readDespiteChecksumFile(manifestOf(number));
-        } catch (ChecksumException damage) {
-            throw unreadable(number, "damaged");
-        } catch (FileNotFoundException unopened) {
-            if (disk.exists(manifestOf(number))) {
-                throw unopened;
-            }
-            throw unreadable(number, "lost");
-        }
-    }
-
-    private Optional<LoadVersion> decode(long number, byte[] manifest) throws IOException {
-        Optional<LoadVersion> version = VersionManifest.decode(manifest).filter(decoded -> decoded.number() == number);
-        if (version.isPresent() || new String(manifest, US_ASCII).strip().equals(GIVEN_UP) && hasExpired(number)) {
-            return version;
-        }
-        throw unreadable(number, "damaged");
-    }
-
-    private CodedException unreadable(long number, String how) throws IOException {
-        String wayOut =
-                " Its version has expired, so you may instead write the words '%s' in its place. A repeat of its load would then be saved again."
-                        .formatted(GIVEN_UP);
-        return corrupt(number, how, hasExpired(number) ? wayOut : "");
-    }
-
-    private CodedException corrupt(long number, String how, String wayOut) {
-        return new CodedException(
-                ErrorCode.CORRUPT_STORE,
-                "%s is %s; restore it from a backup.%s".formatted(disk.path(manifestOf(number)), how, wayOut));
+        return files;
     }
 
     private boolean hasExpired(long number) throws IOException {
-        return disk.exists(EXPIRED + "/" + number);
+        return versions.files().hasExpired(number);
     }
 
     void expire(long number) throws IOException {
         disk.makeFolder(EXPIRED);
-        disk.touch(EXPIRED + "/" + number);
+        disk.touch(markOf(number));
         disk.sync(EXPIRED);
     }
 
@@ -382,14 +371,7 @@ public final class VersionHistory {
         return manifestOf(number) + PUBLISHED;
     }
 
-    private List<String> namesIn(String folder) throws IOException {
-        return disk.list(folder).stream().map(StoreDisk.Entry::name).toList();
-    }
-
-    private static Set<Long> numbersAmong(List<String> names) {
-        return names.stream()
-                .filter(NUMBER.asMatchPredicate())
-                .map(Long::valueOf)
-                .collect(Collectors.toSet());
+    static String markOf(long number) {
+        return EXPIRED + "/" + number;
     }
 }

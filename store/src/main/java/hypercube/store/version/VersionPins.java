@@ -3,6 +3,7 @@ package hypercube.store.version;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class VersionPins {
     private static final String READING = "reading-";
     private static final String EXPIRING = "expiring-";
+    private static final String COPYING = "copying-";
     private static final Duration EXPIRY_TERM = Duration.ofSeconds(20);
     private static final long POLL_MILLIS = 50;
 
@@ -81,6 +83,33 @@ public final class VersionPins {
         }
     }
 
+    /**
+     * What a backup holds, with one lease: the files in {@code versions}, and every version that has not expired yet.
+     *
+     * @param newest no later version is pinned, so 0 pins none
+     */
+    public Closeable holdForCopy(long newest) throws IOException {
+        Leases.Lease lease = leases.takeWhenPossible(COPYING + newest);
+        try {
+            for (String expiring : leases.claimedAmong(subject -> subject.startsWith(EXPIRING))) {
+                awaitEnd(expiring);
+            }
+        } catch (IOException | RuntimeException failure) {
+            lease.close();
+            throw failure;
+        }
+        return lease::close;
+    }
+
+    /** Makes such a hold, which must be open now, last for a fixed time. */
+    public void keepForCopy(long newest, String holder, Duration length) throws IOException {
+        leases.grant(COPYING + newest, length, holder);
+    }
+
+    boolean isBeingCopied() throws IOException {
+        return !leases.claimedAmong(subject -> subject.startsWith(COPYING)).isEmpty();
+    }
+
     /** Takes on the pins of a store on this machine that has the same versions. */
     public void adopt(StoreDisk other) throws IOException {
         leases.adopt(other, READING);
@@ -95,7 +124,7 @@ public final class VersionPins {
         String expirer = UUID.randomUUID().toString();
         leases.grant(EXPIRING + number, EXPIRY_TERM, expirer);
         try {
-            if (leases.claimed(READING + number)) {
+            if (!leases.claimedAmong(subject -> pins(subject, number)).isEmpty()) {
                 return false;
             }
             history.expire(number);
@@ -122,16 +151,25 @@ public final class VersionPins {
         return versions;
     }
 
+    private static boolean pins(String subject, long number) {
+        return subject.equals(READING + number)
+                || subject.startsWith(COPYING) && number <= Long.parseLong(subject.substring(COPYING.length()));
+    }
+
     private LoadVersion awaitExpiry(long number) throws IOException {
-        while (leases.claimed(EXPIRING + number)) {
+        awaitEnd(EXPIRING + number);
+        return history.readable(number);
+    }
+
+    private void awaitEnd(String expiring) throws IOException {
+        while (leases.claimed(expiring)) {
             try {
                 Thread.sleep(POLL_MILLIS);
             } catch (InterruptedException interrupted) {
                 Thread.currentThread().interrupt();
-                throw new InterruptedIOException("Interrupted while version " + number + " was being expired");
+                throw new InterruptedIOException("Interrupted while a version was being expired");
             }
         }
-        return history.readable(number);
     }
 
     private VersionPin shareOf(SharedPin shared) {

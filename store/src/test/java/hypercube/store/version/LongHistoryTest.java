@@ -59,7 +59,9 @@ class LongHistoryTest {
         history.beginRecentKeys();
         Files.delete(folder.resolve("versions/" + (VERSIONS - 1)));
         int next = VERSIONS + 1;
-        Files.write(folder.resolve("versions/" + next), VersionManifest.encode(version(next, "repeat")));
+        Files.write(
+                folder.resolve("versions/" + next),
+                VersionManifest.whole(version(next, "repeat")).encode());
         assertEquals(Optional.empty(), history.withRecentKey("new"));
         assertEquals(next, history.withRecentKey("repeat").orElseThrow().number());
 
@@ -103,7 +105,8 @@ class LongHistoryTest {
         for (int number = 1; number <= VERSIONS; number++) {
             Files.write(
                     folder.resolve("versions/" + number),
-                    VersionManifest.encode(version(number, history + "-" + number)));
+                    VersionManifest.whole(version(number, history + "-" + number))
+                            .encode());
         }
     }
 
