@@ -52,7 +52,9 @@ final class DemoCommand extends ClientCommand {
 
         tell.accept("1. Generate %,d transfers, with their accounts and devices, and load them.".formatted(TRANSFERS));
         var loaded = versions.stream()
-                .filter(version -> isDemo(version) && version.tables().containsKey(prefix + TABLES.get(0)))
+                .filter(version -> isDemo(version)
+                        && version.tables() != null
+                        && version.tables().containsKey(prefix + TABLES.get(0)))
                 .findFirst();
         long version = loaded.isPresent() ? loaded.get().version() : load(folder.resolve("data"), gateways, watcher);
         gateways.readVersion(version);

@@ -123,7 +123,8 @@ public record CodedFailure(ErrorCode code, String message) {
             return found(ErrorCode.OUT_OF_MEMORY, "The query needs more memory than there is: " + firstLine(cause));
         }
         if (StorageOutage.isReportedBy(cause)) {
-            return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));
+            return found(
+                    ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer, or have room: " + firstLine(cause));
         }
         if (cause instanceof FetchFailedException
                 || cause instanceof DamagedBytesException

@@ -59,15 +59,10 @@ public record BackupRequest(String folder, Optional<Long> version) {
         if (!LocationParser.isUrl(folder) && !Files.isDirectory(Path.of(folder))) {
             throw new CodedException(ErrorCode.FILE_NOT_FOUND, folder + " is not a folder.");
         }
-        return call(
-                "restore",
-                withVersion(
-                        "url",
-                        LoadSourceArgument.locate(List.of(source), gateways)
-                                .get(0)
-                                .url()),
-                "Run it again.",
-                gateways);
+        return Uploads.during(
+                List.of(source),
+                gateways,
+                located -> call("restore", withVersion("url", located.get(0).url()), "Run it again.", gateways));
     }
 
     private Copied backUpAtGateway(String url, FailoverSession gateways) {

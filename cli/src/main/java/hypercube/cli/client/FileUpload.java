@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.fs.FileStatus;
@@ -23,9 +22,10 @@ final class FileUpload {
     private final FileListing listing;
     private final long totalBytes;
     private final AtomicLong sentBytes = new AtomicLong();
-    private final String folder = UUID.randomUUID().toString();
+    private final String folder;
 
-    private FileUpload(GatewaySession gateway, ProgressLine progress, FileListing listing) {
+    private FileUpload(GatewaySession gateway, ProgressLine progress, FileListing listing, String folder) {
+        this.folder = folder;
         this.gateway = gateway;
         this.progress = progress;
         this.listing = listing;
@@ -36,8 +36,8 @@ final class FileUpload {
      * Returns the URL of a new folder that stands for the listing's base. Names and subfolders are kept, since they tell
      * the format and the partitions.
      */
-    static String of(FileListing listing, GatewaySession gateway, ProgressLine progress) {
-        return new FileUpload(gateway, progress, listing).sendAll();
+    static String of(FileListing listing, String folder, GatewaySession gateway, ProgressLine progress) {
+        return new FileUpload(gateway, progress, listing, folder).sendAll();
     }
 
     private String sendAll() {

@@ -36,7 +36,10 @@ public record LoadRequest(List<LoadSourceArgument> sources, LoadSpec.Mode mode, 
                 return new LoadReceipt(earlier, List.of());
             }
         }
-        var located = LoadSourceArgument.locate(sources, gateways);
+        return Uploads.during(sources, gateways, located -> load(located, gateways, watcher));
+    }
+
+    private LoadReceipt load(List<Located> located, FailoverSession gateways, ProgressWatcher watcher) {
         try {
             return terms.send(
                     "load",

@@ -35,14 +35,14 @@ public record LoadSourceArgument(String table, String path) {
     }
 
     /** Where the cluster finds each source's data, after an upload if it needs one. All are listed before any is uploaded. */
-    static List<Located> locate(List<LoadSourceArgument> sources, FailoverSession gateways) {
+    static List<Located> locate(List<LoadSourceArgument> sources, FailoverSession gateways, Uploads uploads) {
         Iterator<FileListing> listings = list(sources.stream()
                         .filter(source -> source.needsUpload(gateways))
                         .toList())
                 .iterator();
         return sources.stream()
                 .map(source -> source.needsUpload(gateways)
-                        ? source.upload(listings.next(), gateways)
+                        ? source.upload(listings.next(), uploads)
                         : new Located(source.table, source.url(), source.path, Optional.empty()))
                 .toList();
     }
@@ -51,8 +51,8 @@ public record LoadSourceArgument(String table, String path) {
         return LocationParser.isUrl(path) ? path : "file:" + LocationParser.absolute(Path.of(path));
     }
 
-    private Located upload(FileListing listing, FailoverSession gateways) {
-        String copy = gateways.withFailover(gateway -> FileUpload.of(listing, gateway, gateways.progress()));
+    private Located upload(FileListing listing, Uploads uploads) {
+        String copy = uploads.send(listing);
         listing.requireUnchanged();
         return new Located(table, copy, listing.base().toUri().getPath(), Optional.of(listing.size()));
     }

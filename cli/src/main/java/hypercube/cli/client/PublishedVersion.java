@@ -16,7 +16,7 @@ import org.apache.spark.sql.RowFactory;
  * A load version, as a client sees it.
  *
  * @param key null if the load had none
- * @param tables the rows of each table
+ * @param tables the rows of each table; null for the older versions of a store with too many to list
  */
 public record PublishedVersion(long version, String published, String key, SortedMap<String, Long> tables) {
     /** Oldest first. */
@@ -28,7 +28,8 @@ public record PublishedVersion(long version, String published, String key, Sorte
 
     public static ResultTable table(List<PublishedVersion> versions) {
         var lines = versions.stream()
-                .map(each -> RowFactory.create(each.version, each.published, counts(each.tables), each.key));
+                .map(each -> RowFactory.create(
+                        each.version, each.published, each.tables == null ? null : counts(each.tables), each.key));
         return ResultTable.of(List.of("version", "published", "rows", "key"), lines.toList());
     }
 
@@ -39,6 +40,7 @@ public record PublishedVersion(long version, String published, String key, Sorte
     }
 
     private static PublishedVersion of(Row row) {
+        int tables = row.fieldIndex("tables");
         return new PublishedVersion(
                 row.<Long>getAs("version"),
                 row.<Timestamp>getAs("published")
@@ -46,6 +48,6 @@ public record PublishedVersion(long version, String published, String key, Sorte
                         .truncatedTo(ChronoUnit.SECONDS)
                         .toString(),
                 row.getAs("key"),
-                new TreeMap<>(row.<String, Long>getJavaMap(row.fieldIndex("tables"))));
+                row.isNullAt(tables) ? null : new TreeMap<>(row.<String, Long>getJavaMap(tables)));
     }
 }

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cli.terminal.ProgressLine;
+import hypercube.core.error.CodedException;
 import hypercube.gateway.CodedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.AfterAll;
@@ -28,6 +30,7 @@ class FileUploadTest {
 
     private static GatewayProcess gateway;
     private static FailoverSession gateways;
+    private static Path spool;
 
     @TempDir
     Path in;
@@ -36,6 +39,7 @@ class FileUploadTest {
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
     static void start(@TempDir Path folder) throws Exception {
         gateway = new GatewayProcess(folder);
+        spool = folder.resolve("store/spool");
         gateway.start();
         gateways = FailoverSession.remote(gateway.urls(), PROGRESS);
     }
@@ -99,6 +103,20 @@ class FileUploadTest {
     void anUploadThatDiffersFromItsListingIsRefused() throws IOException {
         Files.createSymbolicLink(in.resolve("a.csv"), Path.of("/proc/sys/kernel/ostype"));
         assertRefused(in.toString(), in.toString());
+    }
+
+    @Test
+    void noUploadOutlastsItsLoadOrRestore() throws IOException {
+        load("kept", write("a.csv", 1).toString());
+        Files.writeString(in.resolve("b.parquet"), "no Parquet");
+        assertRefused("b.parquet", in + "/b.parquet");
+        assertThrows(CodedException.class, () -> new BackupRequest(in.toString(), Optional.empty()).restore(gateways));
+        try (var left = Files.list(spool)) {
+            assertEquals(
+                    List.of(),
+                    left.filter(file -> file.toString().contains("/upload-")).toList());
+        }
+        assertEquals(List.of("[1]"), rows("kept"));
     }
 
     private Path write(String name, int id) throws IOException {

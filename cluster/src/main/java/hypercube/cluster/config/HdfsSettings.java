@@ -155,6 +155,8 @@ public final class HdfsSettings {
                 .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
                 .set("dfs.namenode.hosts.provider.classname", BLOCKS_PACKAGE + "StoringHosts")
                 .set(STORING_LIST, storingList(context))
+                // The most that HDFS allows. Each version that has not expired takes two entries of one folder.
+                .set("dfs.namenode.fs-limits.max-directory-items", 6_400_000)
                 // A handler waits for the journals in each call.
                 .set("dfs.namenode.handler.count", 32 + spec.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)

@@ -59,6 +59,13 @@ public record FileTransferArea(Path root) {
         GatewayFiles.delete(folder(user, id), true);
     }
 
+    /** Removes the uploads in a folder, or the one file, of this name. A name with a slash has none. */
+    public void releaseUpload(String name) throws IOException {
+        if (GatewayFiles.canName(name) && !StringUtils.containsAny(name, "/:")) {
+            GatewayFiles.delete(new Path(root, "upload-" + name), true);
+        }
+    }
+
     /** Begins a file at offset 0, and otherwise adds to its end. */
     public Path upload(String name, long offset, byte[] bytes) throws IOException {
         if (!GatewayFiles.canName(name) || NOT_PLAIN.matcher("/" + name + "/").find()) {

@@ -37,7 +37,7 @@ final class FileProcedures {
                     FileProcedures::fetch),
             new Procedure(
                     "release",
-                    "Removes a result that has been fetched.",
+                    "Removes a result that has been fetched, or an operator's folder of uploads.",
                     ANALYST,
                     List.of(required("id", StringType)),
                     FileProcedures::release),
@@ -102,6 +102,9 @@ final class FileProcedures {
 
     private static ProcedureResult release(ProcedureCall call) throws IOException {
         call.serverContext().transferArea().release(call.user().name(), call.text("id"));
+        if (call.user().mayDoAnything()) {
+            call.serverContext().transferArea().releaseUpload(call.text("id"));
+        }
         return ProcedureResult.row("id STRING", call.text("id"));
     }
 

@@ -11,7 +11,6 @@ import static org.apache.spark.sql.types.DataTypes.StringType;
 import static org.apache.spark.sql.types.DataTypes.createArrayType;
 import static org.apache.spark.sql.types.DataTypes.createMapType;
 
-import com.google.common.collect.Maps;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.SessionSettingsGuard;
@@ -219,17 +218,11 @@ final class StoreProcedures {
 
     private static ProcedureResult versions(ProcedureCall call) {
         return ProcedureResult.rows(
-                "version BIGINT, published TIMESTAMP, key STRING, tables MAP<STRING, BIGINT>",
-                store(call).versions().stream()
-                        .map(version -> RowFactory.create(
-                                version.number(),
-                                version.publishedAt(),
-                                version.key()
-                                        .filter(key -> ChangeProcedures.maySee(call, key))
-                                        .orElse(null),
-                                Maps.transformValues(
-                                        VersionCatalog.of(call.session()).visibleIn(version), table -> table.rows())))
-                        .toList());
+                VersionRows.COLUMNS,
+                VersionRows.of(
+                        store(call).versions(),
+                        key -> ChangeProcedures.maySee(call, key),
+                        VersionCatalog.of(call.session())::visibleIn));
     }
 
     private static ProcedureResult pin(ProcedureCall call) {
