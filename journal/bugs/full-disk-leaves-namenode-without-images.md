@@ -9,7 +9,7 @@
 **Fix.** The supervisor reads `NameDirStatuses`. Such a NameNode is `mending` while its disk is full, since it could not start again, and is restarted once there is room (`NameFolderState`).
 A NameNode that fails to copy the leader's image now says so.
 
-An image that is damaged on the leader's disk is still not noticed before a restart or the next checkpoint.
+A damaged image [is mended too](damaged-image-unnoticed.md).
 
 **Test.** `cluster_storage_test.py` and `NameFolderStateTest`.
 

@@ -35,8 +35,20 @@ public final class ConfirmingNameNode extends NameNode {
     /** It has no initial value, since the constructor of NameNode sets it. */
     private ConfirmingContext context;
 
+    private final ImageRepair images;
+
     ConfirmingNameNode(Configuration settings) throws IOException {
         super(withSynchronousLog(settings));
+        images = new ImageRepair(namesystem);
+    }
+
+    /** The constructor of NameNode calls this if it fails. */
+    @Override
+    public void stop() {
+        if (images != null) {
+            images.close();
+        }
+        super.stop();
     }
 
     /**
