@@ -9,7 +9,7 @@
 **Fix.** The documented set-up now has a file of macros, `packages/dbt/hypercube.sql`. A seed is one `create or replace table` with escaped text. A full refresh is built as a table is.
 The settings that dbt-spark sends get ANSI mode back before the first statement. At first that was done when dbt listed its tables, which `run-operation` does not do.
 
-A hook with `SET` cannot do that, since the next statement undoes it. Nor can the gateway mend a project that lacks the macros: it gets a valid `DROP TABLE`, and `cast(4.111111111111111e+18 as bigint)`, whose digits are gone.
+A hook with `SET` cannot do that, since the next statement undoes it. Nor can the gateway mend a project that lacks the macros: it gets a valid `DROP TABLE`, and `cast(4.111111111111111e+18 as bigint)`, whose digits are gone. It [refuses them](dbt-without-macros.md).
 
 **Test.** `test_dbt_history.py`.
 

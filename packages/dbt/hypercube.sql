@@ -21,10 +21,20 @@
   {{ return(dbt.run_hooks(hooks, inside_transaction)) }}
 {% endmacro %}
 
-{# dbt-spark drops an incremental model before a full refresh, but replaces a table in one version. #}
+{# dbt-spark replaces a table in one version only if its format is Iceberg, as that of every table here is. #}
+{% macro hypercube_replace_table() %}
+  {% do config.model.config.extra.update({'file_format': 'iceberg'}) %}
+  {{ return(dbt.materialization_table_spark()) }}
+{% endmacro %}
+
+{% materialization table, adapter='spark' %}
+  {{ return(hypercube_replace_table()) }}
+{% endmaterialization %}
+
+{# dbt-spark drops an incremental model before a full refresh. #}
 {% materialization incremental, adapter='spark' %}
   {% if should_full_refresh() %}
-    {{ return(dbt.materialization_table_spark()) }}
+    {{ return(hypercube_replace_table()) }}
   {% endif %}
   {{ return(dbt.materialization_incremental_spark()) }}
 {% endmaterialization %}

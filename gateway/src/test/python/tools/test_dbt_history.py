@@ -83,3 +83,24 @@ def test_a_seed_has_the_values_of_its_file(dbt, rows, tmp_path):
     seed.write_text(f"account,name\n{2**64},ann\n")
     assert "ERROR=1" in (output := dbt("seed")), output
     assert rows("watched") == wanted
+
+
+def test_a_table_outlasts_a_failed_run_whatever_its_format(dbt, rows, tmp_path):
+    model = "{{ config(materialized='table', file_format='parquet') }} select int('{{ var('n') }}') as n"
+    (tmp_path / "models/plain.sql").write_text(model)
+    for n in 1, 2:
+        assert "PASS=1" in (output := dbt("run", "--vars", f"{{n: {n}}}")), output
+    assert "CAST_INVALID_INPUT" in (output := dbt("run", "--vars", "{n: x}")), output
+    assert rows("plain") == [(2,)]
+
+
+def test_without_the_macros_a_seed_and_a_drop_are_refused(dbt, rows, tmp_path):
+    (tmp_path / "macros/hypercube.sql").unlink()
+    (tmp_path / "seeds/bare.csv").write_text("account\n4111111111111111111\n")
+    (tmp_path / "models/history.sql").write_text("{{ config(materialized='incremental') }} select 1 as n")
+    (tmp_path / "models/whole.sql").write_text("{{ config(materialized='table') }} select 1 as n")
+    assert "hypercube.sql" in (output := dbt("seed")) and "ERROR=1" in output, output
+    for _ in range(2):
+        assert "PASS=2" in (output := dbt("run")), output
+    assert "PASS=1 WARN=0 ERROR=1" in (output := dbt("run", "--full-refresh")) and "hypercube.sql" in output, output
+    assert rows("history") == [(1,), (1,)]

@@ -76,6 +76,7 @@ record ChangeStatement(String sql, LogicalPlan plan, Identifier target) {
 
     /** Carries the statement out on the draft of its table. */
     void applyTo(TableDraft draft, SparkSession session) {
+        DbtGuard.check(session, this, draft);
         Kind kind = kind();
         Optional<Kind> found = draft.isUnreadable()
                 ? Optional.of(Kind.TABLE).filter(table -> draft.hasRows())
