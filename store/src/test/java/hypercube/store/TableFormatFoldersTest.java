@@ -140,6 +140,29 @@ class TableFormatFoldersTest {
         assertEquals(List.of("[1]"), it.rows("FROM t"));
     }
 
+    /** PyIceberg leaves no note. A copy of such a file's rows keeps the ids, but not the name. */
+    @Test
+    void theFilesOfIcebergsOtherWritersAreKnownByTheirIdsAndNames() throws IOException {
+        Fixture it = Fixture.in(folder);
+        Path file = folder.resolve("00000-0-f38194e2-f335-4108-a7aa-e8bcb4157adf.parquet");
+        try (Stream<Path> written = Files.list(it.parquet("SELECT 1 AS id"))) {
+            Files.copy(
+                    written.filter(part -> part.toString().endsWith(".parquet"))
+                            .findAny()
+                            .orElseThrow(),
+                    file);
+        }
+        FooterEditor.editFooter(
+                file,
+                footer ->
+                        footer.setCreated_by("parquet-cpp-arrow version 21.0.0").unsetKey_value_metadata());
+        it.replace("t=" + file);
+        FooterEditor.editFooter(file, footer -> footer.getSchema().get(1).setField_id(1));
+        assertFails(UNSUPPORTED_INPUT, "a file of an Iceberg table", () -> it.replace("t=" + file));
+        it.replace("t=" + Files.copy(file, folder.resolve("copy.parquet")));
+        assertEquals(List.of("[1]"), it.rows("FROM t"));
+    }
+
     private FileListing list(String path) {
         return FileListing.of(folder + "/" + path, new Configuration());
     }

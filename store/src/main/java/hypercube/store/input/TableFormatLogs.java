@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -41,6 +42,12 @@ final class TableFormatLogs {
     private static final Predicate<String> IS_ICEBERG_METADATA =
             name -> name.endsWith(".metadata.json") || name.endsWith(".metadata.json.gz");
 
+    private static final Pattern UUID_IN_NAME = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    /** Spark's plain writer, and those of Protobuf and Thrift, can number columns too. */
+    private static final List<String> NOTES_OF_OTHER_WRITERS =
+            List.of("org.apache.spark.version", "parquet.proto.class", "parquet.proto.descriptor", "thrift.class");
+
     private TableFormatLogs() {}
 
     static void requireNoneAbove(FileListing listing) throws IOException {
@@ -62,14 +69,22 @@ final class TableFormatLogs {
     }
 
     /**
-     * Iceberg may keep a table's files apart from its log, but its writer notes the schema in each. pyarrow copies that note
-     * into a file that is written from those rows, which belongs to no table.
+     * Iceberg may keep a table's files apart from its log, but its Java writer notes the schema in each. pyarrow copies that
+     * note into a file that is written from those rows, which belongs to no table.
      */
     static void requireNoSignIn(Path file, FileMetaData footer) {
-        if (footer.getKeyValueMetaData().containsKey("iceberg.schema")
-                && String.valueOf(footer.getCreatedBy()).startsWith("parquet-mr")) {
+        boolean hasNote = footer.getKeyValueMetaData().containsKey("iceberg.schema")
+                && String.valueOf(footer.getCreatedBy()).startsWith("parquet-mr");
+        if (hasNote || isNumberedAndNamedAsInIceberg(file, footer)) {
             throw refusal("%s is a file of %s, and only its log".formatted(file, Format.ICEBERG.description));
         }
+    }
+
+    /** Every writer of Iceberg's must number the columns, and never use a name twice. */
+    private static boolean isNumberedAndNamedAsInIceberg(Path file, FileMetaData footer) {
+        return footer.getSchema().getFields().stream().allMatch(column -> column.getId() != null)
+                && UUID_IN_NAME.matcher(file.getName()).find()
+                && NOTES_OF_OTHER_WRITERS.stream().noneMatch(footer.getKeyValueMetaData()::containsKey);
     }
 
     private static void addFoldersAbove(Path file, Map<Path, Path> fileByFolder) {
