@@ -15,4 +15,4 @@ Snapshots are forgotten at a restore. Their names, and those of loads, are never
 **Test.** `CopiesOnHdfsTest.aFileThatIsPutBackIsVerifiedAgain`, `DamagedStoreTest.aDataFileThatIsCutShortAfterItWasRead` and `BackupTest.soIsOneThatIsAskedForByItsNumberWhileItIsStillHeld`.
 
 **Cost.** A scan on HDFS makes one listing for each load that it reads, 16 at a time, in place of one call. Pinning a held version takes one call in place of none. Neither was timed.
-A file that is replaced while a scan is reading is still not verified by that scan.
+A file that is replaced while a scan is reading [is verified too](file-replaced-under-scan.md).

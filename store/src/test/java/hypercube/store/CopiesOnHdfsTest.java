@@ -97,6 +97,18 @@ class CopiesOnHdfsTest {
     }
 
     @Test
+    void soIsOneThatIsPutBackAfterItsScanWasPlanned() throws IOException {
+        assertEquals(DAYS, it.rows(TRANSFERS));
+        var planned = it.spark().sql(TRANSFERS).javaRDD();
+        int rows = planned.collect().size();
+        byte[] sound = damage(local, OTHER_UNIT);
+        it.disk().write(name, Files.readAllBytes(local));
+        assertFails(ErrorCode.CORRUPT_STORE, name, planned::collect);
+        it.disk().write(name, sound);
+        assertEquals(rows, planned.collect().size());
+    }
+
+    @Test
     void aFileThatIsCutShortGetsNoChecksum() throws IOException {
         byte[] sound = damage(local, file -> file.substring(0, file.length() - 9));
         it.disk().write(name, Files.readAllBytes(local));

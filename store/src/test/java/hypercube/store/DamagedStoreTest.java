@@ -3,6 +3,7 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -160,6 +161,18 @@ class DamagedStoreTest {
         assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
         damage(".parquet", file -> "");
         assertFails(ErrorCode.CORRUPT_STORE, "it has 0 bytes", () -> it.rows(QUERY));
+    }
+
+    /** The reader of the first rows stops before the file's end. */
+    @Test
+    void aDataFileThatIsReplacedAfterItsScanWasPlanned() throws IOException {
+        var planned = it.spark().sql("FROM t").javaRDD();
+        assertEquals(1000, planned.count());
+        deleteDotFiles();
+        assertEquals(1000, planned.count());
+        damage(".parquet", file -> file.replace("amount", "amoumt"));
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", planned::count);
+        assertThrows(Exception.class, planned::first);
     }
 
     @Test

@@ -35,6 +35,12 @@ public sealed interface DiskChecksums permits LocalChecksums, HdfsChecksums {
     /** For a file that has the given length. */
     Verdict verify(String name, long bytes, FileChecksum expected) throws IOException;
 
+    /** What tells the file as it is now from any that is put in its place. */
+    String stamp(String name) throws IOException;
+
+    /** The {@link #stamp}s with which the file is known to be sound. It asks no disk. */
+    List<String> soundStamps(String name, FileChecksum expected);
+
     long length(String name) throws IOException;
 
     /** The checksum to record for a file that has none. If the disk's checksums contradict the file, they decide. */

@@ -14,9 +14,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
@@ -113,6 +115,18 @@ final class HdfsChecksums implements DiskChecksums {
             return Verdict.SOUND;
         }
         return Verdict.DAMAGED;
+    }
+
+    @Override
+    public String stamp(String name) throws IOException {
+        return identity((HdfsFileStatus) hdfs().getFileStatus(disk.path(name)));
+    }
+
+    @Override
+    public List<String> soundStamps(String name, FileChecksum expected) {
+        return Stream.of(expected.original(), verifiedIdentities.getIfPresent(name))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     @Override

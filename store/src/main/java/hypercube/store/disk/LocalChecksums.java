@@ -17,8 +17,10 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.output.TeeOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +90,18 @@ final class LocalChecksums implements DiskChecksums {
     }
 
     @Override
+    public String stamp(String name) {
+        return stamps(name).toString();
+    }
+
+    @Override
+    public List<String> soundStamps(String name, FileChecksum expected) {
+        return Stream.ofNullable(verifiedStamps.getIfPresent(name))
+                .map(Stamps::toString)
+                .toList();
+    }
+
+    @Override
     public long length(String name) throws IOException {
         try {
             return Files.size(root.resolve(name));
@@ -130,13 +144,13 @@ final class LocalChecksums implements DiskChecksums {
 
     private Stamps stamps(String name) {
         Path file = root.resolve(name);
-        return new Stamps(stamp(file), stamp(ChecksumFile.beside(file)));
+        return new Stamps(attributes(file), attributes(ChecksumFile.beside(file)));
     }
 
     /** Changes whenever the file does. Empty if there is none to be seen. */
-    private static Map<String, Object> stamp(Path file) {
+    private static Map<String, Object> attributes(Path file) {
         try {
-            return Files.readAttributes(file, "unix:ino,size,ctime");
+            return new TreeMap<>(Files.readAttributes(file, "unix:ino,size,ctime"));
         } catch (IOException absent) {
             return Map.of();
         }

@@ -6,9 +6,11 @@ import hypercube.store.disk.MissingBlockProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.metric.CustomTaskMetric;
 import org.apache.spark.sql.connector.read.InputPartition;
@@ -22,12 +24,12 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
 record DamageReportingReaders(ParquetPartitionReaderFactory readers) implements PartitionReaderFactory {
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition partition) {
-        return new Reader<>(readers.createReader(partition), readers, partition);
+        return new Reader<>(readers.createReader(partition), readers, partition, new AtomicBoolean());
     }
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition partition) {
-        return new Reader<>(readers.createColumnarReader(partition), readers, partition);
+        return new Reader<>(readers.createColumnarReader(partition), readers, partition, new AtomicBoolean());
     }
 
     @Override
@@ -35,13 +37,34 @@ record DamageReportingReaders(ParquetPartitionReaderFactory readers) implements 
         return readers.supportColumnarReads(partition);
     }
 
-    private record Reader<T>(PartitionReader<T> rows, ParquetPartitionReaderFactory readers, InputPartition partition)
+    private record Reader<T>(
+            PartitionReader<T> rows,
+            ParquetPartitionReaderFactory readers,
+            InputPartition partition,
+            AtomicBoolean isChecked)
             implements PartitionReader<T> {
         @Override
         public boolean next() throws IOException {
+            boolean hasMore = advance();
+            if (!hasMore) {
+                requireNoDamagedReplacement();
+            }
+            return hasMore;
+        }
+
+        private void requireNoDamagedReplacement() throws IOException {
+            if (!isChecked.getAndSet(true)) {
+                VerifiedFile.requireStillSound(
+                        (FilePartition) partition,
+                        readers.broadcastedConf().value().value());
+            }
+        }
+
+        private boolean advance() throws IOException {
             try {
                 return rows.next();
             } catch (Exception failure) {
+                isChecked.set(true);
                 Throwable damage = ExceptionUtils.stream(failure)
                         .filter(Reader::isDamage)
                         .findFirst()
@@ -83,9 +106,14 @@ record DamageReportingReaders(ParquetPartitionReaderFactory readers) implements 
             return rows.currentMetricsValues();
         }
 
+        /** A task with a limit stops before the end. The rows of one that has been stopped do not count. */
         @Override
         public void close() throws IOException {
             rows.close();
+            TaskContext task = TaskContext.get();
+            if (task != null && !task.isInterrupted() && !task.isFailed()) {
+                requireNoDamagedReplacement();
+            }
         }
     }
 }

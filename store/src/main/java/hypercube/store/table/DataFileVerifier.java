@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.function.IOConsumer;
@@ -70,6 +71,13 @@ public final class DataFileVerifier {
             }
         });
         return unchecked;
+    }
+
+    /** For a file that has just passed {@link #requireSound}. Empty if nothing tells it from a replacement. */
+    Optional<VerifiedFile> asVerified(SnapshotContents.File file) {
+        return Optional.of(checksums.soundStamps(file.name(), file.checksum()))
+                .filter(stamps -> file.checksum().isKnown() && !stamps.isEmpty())
+                .map(stamps -> new VerifiedFile(disk.root().toString(), file.name(), file.checksum(), stamps));
     }
 
     /** Checksums for files that have none. A file that is lost or seen to be damaged gets none, so it can be restored. */

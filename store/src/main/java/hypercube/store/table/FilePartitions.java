@@ -12,6 +12,7 @@ import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
+import scala.collection.immutable.Map;
 import scala.collection.immutable.Map$;
 
 /** Describes a task's row groups to the readers of {@link ParquetReaderFactories}. */
@@ -21,7 +22,8 @@ public final class FilePartitions {
     private final Set<String> unchecked;
 
     /** What all the ranges of a slice share. They follow each other, and a large table has dozens for each slice. */
-    private record Source(FileSlice slice, InternalRow hidden, SparkPath path, BlockHosts hosts) {}
+    private record Source(
+            FileSlice slice, InternalRow hidden, SparkPath path, BlockHosts hosts, Map<String, Object> verified) {}
 
     private Source latest;
 
@@ -49,7 +51,7 @@ public final class FilePartitions {
                     latest.hosts.at((range.start() + range.end()) / 2),
                     0,
                     range.file().bytes(),
-                    Map$.MODULE$.empty()));
+                    latest.verified));
         }
         return new FilePartition(index, files.toArray(PartitionedFile[]::new));
     }
@@ -61,6 +63,11 @@ public final class FilePartitions {
                 hidden.apply(slice),
                 SparkPath.fromPath(
                         unchecked.contains(slice.file().name()) ? UncheckedLocalFileSystem.pathOf(path) : path),
-                snapshots.hostsOf(slice.file()));
+                snapshots.hostsOf(slice.file()),
+                snapshots
+                        .verifier()
+                        .asVerified(slice.file())
+                        .map(VerifiedFile::asMetadata)
+                        .orElse(Map$.MODULE$.empty()));
     }
 }
