@@ -11,4 +11,7 @@ those ten days, so the value has changed before any parser or rule sees it.
 
 **Test.** `test_a_date_that_connect_would_change_is_refused`, in `test_parameters.py`.
 
-**Cost.** Each request is walked once more. A site's own Connect server still changes the value.
+**A site's own Connect server** went on changing the value. Our extension now adds the same check to that server's interceptors (`OwnConnectServerTest`).
+A server that runs as a plugin has started before any extension is loaded, so there the site must name the class itself.
+
+**Cost.** Each request is walked once more.
