@@ -3,13 +3,14 @@ package hypercube.spark.fixes
 import java.io.{FileNotFoundException, IOException}
 import java.util.Locale
 import java.util.concurrent.TimeUnit.{MILLISECONDS, SECONDS}
-import java.util.function.Supplier
+import java.util.function.{Function => JavaFunction, Supplier}
 
 import scala.collection.mutable
 import scala.concurrent.duration.DurationLong
-import scala.util.Try
+import scala.util.{Try, Using}
 
 import hypercube.spark.fixes.OutputFiles.{checksumOf, child}
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, OutputCommitter, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter
@@ -68,6 +69,8 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
 
   override def setupJob(job: JobContext): Unit = {
     val (files, root) = (filesOf(job), qualified(job, new Path(path)))
+    // Spark has found no path to overwrite if a crash had left it missing.
+    if (new ReplacedFile(files, root).settle() && replacedFolders(job)(root)) overwritten += root
     if (replacedFolders(job)(root)) {
       // This frees the room of writes that have crashed. Those that are still running would be overwritten anyway.
       val earlier = WriteLog.within(files, root) ++ Try(WriteLog.beside(files, root)).getOrElse(Nil)
@@ -88,17 +91,21 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
     val patience = settings.getTimeDuration(StagedWrites.Patience, 30, SECONDS, MILLISECONDS).millis
     val marksSuccess =
       !replacesPartitions && settings.getBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)
-    val newFolder = new NewFolder(files, root, child(ownFolder, WriteLog.DraftFolder), staged)
+    if (!files.exists(root)) new ReplacedFile(files, root).settle()
+    val draft = child(ownFolder, WriteLog.DraftFolder)
+    val newFolder = new NewFolder(files, root, draft, staged)
     val isPublished = overwritten.isEmpty && !statement.exists(_.hasTable) && newFolder.isPossible &&
-      newFolder.publish(
-        marksSuccess,
-        patience,
-        () => {
-          guard.run()
-          requireStarted(files)
-        })
+      Using.resource(StagedWrites.draftNotes.apply(qualified(job, draft))) { _ =>
+        newFolder.publish(
+          marksSuccess,
+          patience,
+          () => {
+            guard.run()
+            requireStarted(files)
+          })
+      }
     if (!isPublished) {
-      if (replaced(root) && files.isFile(root)) wrapInFolder(files, root)
+      if (replaced(root) && files.isFile(root)) new ReplacedFile(files, root).wrapInFolder(jobId)
       new WriteCommit(files, root, jobId, staged, replaced, patience).run(
         mustBeFirst = overwritten.isEmpty && !replacesPartitions && statement.exists(_.wantsWholeFolder),
         marksSuccess = marksSuccess,
@@ -145,22 +152,6 @@ final class StagedWrites(jobId: String, path: String, replacesPartitions: Boolea
   private def failAsDeleted(lost: Path): Unit =
     throw new FileNotFoundException(s"$lost has been deleted, perhaps by another write to $path.")
 
-  /** Turns a file into a folder that reads the same. Between the two moves the path is missing, which fails its readers. */
-  private def wrapInFolder(files: OutputFiles, file: Path): Unit = {
-    val wrapper = child(file.getParent, s".replaced-$jobId")
-    val wrapped = child(wrapper, file.getName)
-    files.createFolder(wrapper)
-    try {
-      files.move(file, wrapped)
-      // Another overwrite may have been quicker, and then this is its result.
-      files.move(if (files.isFolder(wrapped)) wrapped else wrapper, file)
-    } finally {
-      if (files.exists(wrapped)) files.move(wrapped, file)
-      files.deleteIfEmpty(wrapper)
-    }
-    files.delete(checksumOf(file))
-  }
-
   private def filesOf(job: JobContext): OutputFiles = new OutputFiles(
     new Path(path).getFileSystem(job.getConfiguration))
 
@@ -196,6 +187,20 @@ object StagedWrites {
 
   /** Has every write of this process get a check as it begins, and run it just before it commits. One that throws undoes the write. */
   def guardCommits(checks: Supplier[Runnable]): Unit = newGuard = checks
+
+  @volatile private var draftNotes: JavaFunction[Path, AutoCloseable] = _ => () => ()
+
+  /**
+   * A new folder appears by one rename, which may come long after the check. So the write first names the draft that it will
+   * rename, and closes the note when it is done.
+   */
+  def noteDrafts(notes: JavaFunction[Path, AutoCloseable]): Unit = draftNotes = notes
+
+  /** When this returns, a draft that was noted has either been published, or never will be. */
+  def discardDraft(draft: Path, settings: Configuration): Unit = {
+    val files = new OutputFiles(draft.getFileSystem(settings))
+    WriteLog.discardDraft(files, draft.getParent)
+  }
 
   /** A setting of Hadoop's, or an option of the write. */
   private val Patience = "hypercube.write.patience"

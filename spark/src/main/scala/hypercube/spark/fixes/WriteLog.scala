@@ -79,7 +79,7 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
    * @return whether this call has found it committed
    */
   def settle(afterStep: () => Unit): Boolean = {
-    discardDraft(folder)
+    discardDraft(files, folder)
     withdrawClaim()
     // Without a plan the writer has changed nothing, and may have made a new claim by now.
     files.read(plan)(FolderChange.read(root, _)).filterNot(_ => hasClaim).exists { changes =>
@@ -143,21 +143,9 @@ private[fixes] final class WriteLog(files: OutputFiles, root: Path, id: String) 
   /** Safe at any moment, since it leaves all that [[settle]] needs. The write fails unless it has moved all its files. */
   def discardStaged(): Unit = for (staging <- stagingFolders if files.isFolder(staging)) {
     files.deleteTree(child(staging, PENDING_DIR_NAME))
-    discardDraft(staging)
+    discardDraft(files, staging)
     Seq(StagedFiles, heartbeat.getName).foreach(name => files.deleteTree(child(staging, name)))
     files.deleteIfEmpty(staging)
-  }
-
-  /** It goes by one rename, since its writer may be about to publish it. */
-  private def discardDraft(staging: Path): Unit = {
-    val (draft, bin) = (child(staging, DraftFolder), child(staging, StagedFiles))
-    if (files.exists(draft)) {
-      val discarded = child(bin, s"discarded-${UUID.randomUUID()}")
-      files.createFolder(bin)
-      try files.moveToFreePath(draft, discarded)
-      catch { case _: IOException if !files.exists(draft) => }
-      files.deleteTree(discarded)
-    }
   }
 }
 
@@ -188,6 +176,18 @@ private[fixes] object WriteLog {
 
   def besideRoot(root: Path, id: String): Option[Path] =
     Option(root.getParent).map(child(_, s"$Prefix${UUID.nameUUIDFromBytes(root.getName.getBytes(UTF_8))}-$id"))
+
+  /** A draft goes by one rename, since its writer may be about to publish it. */
+  def discardDraft(files: OutputFiles, staging: Path): Unit = {
+    val (draft, bin) = (child(staging, DraftFolder), child(staging, StagedFiles))
+    if (files.exists(draft)) {
+      val discarded = child(bin, s"discarded-${UUID.randomUUID()}")
+      files.createFolder(bin)
+      try files.moveToFreePath(draft, discarded)
+      catch { case _: IOException if !files.exists(draft) => }
+      files.deleteTree(discarded)
+    }
+  }
 
   private def withPrefix(files: OutputFiles, folder: Path, prefix: String, root: Path): Seq[WriteLog] =
     files.list(folder).filter(_.isDirectory).map(_.getPath.getName).collect {
