@@ -20,7 +20,7 @@ private[fixes] final class NewFolder(files: OutputFiles, root: Path, draft: Path
       upwardsFrom(_).contains(root))
 
   /**
-   * @param requireWhole fails if another write has begun to discard the draft
+   * @param requireWhole is called once the draft is complete, and fails if another write has begun to discard it
    * @return false if another write has made the folder first. The files are then staged as they were.
    */
   def publish(marksSuccess: Boolean, patience: FiniteDuration, requireWhole: () => Unit): Boolean = {
@@ -37,7 +37,8 @@ private[fixes] final class NewFolder(files: OutputFiles, root: Path, draft: Path
     val renamed = Try(inTurn(patience)(files.moveToFreePath(draft, root)))
     OutputFiles.despiteInterrupt {
       // A rename may take effect and fail all the same, if its answer is lost.
-      val isPublished = renamed.isSuccess || files.exists(staged.keys.head)
+      val isPublished = renamed.isSuccess ||
+        Try(files.exists(staged.keys.head)).getOrElse(throw WriteCommit.inDoubt(root, renamed.failed.get))
       if (isPublished) Try(files.sync(root.getParent))
       else if (files.exists(root)) drafted.foreach { case (source, target) => files.move(target, source) }
       else renamed.get

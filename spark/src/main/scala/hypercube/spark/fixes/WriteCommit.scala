@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom
 import scala.concurrent.duration.{Deadline, DurationInt, FiniteDuration}
 import scala.util.Try
 
+import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.spark.fixes.OutputFiles.{child, despiteInterrupt, upwardsFrom}
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.SUCCEEDED_FILE_NAME
@@ -62,11 +63,13 @@ private[fixes] final class WriteCommit(
         val settled = Try(despiteInterrupt {
           // A copy between two disks, or within an object store, may have ended after another write undid this one.
           if (wasUndone) staged.keys.foreach(files.delete)
-          val hasCommitted = log.settle(() => step())
+          // Another write may have finished this one, and deleted its log.
+          val hasCommitted = log.settle(() => step()) || mayBeCommitted && staged.keys.headOption.exists(files.exists)
           log.restoreSuccess()
           hasCommitted
         })
         settled.failed.foreach(failure.addSuppressed)
+        if (settled.isFailure && mayBeCommitted && !isCommitted) throw WriteCommit.inDoubt(root, failure)
         if (!settled.toOption.exists(_ || isCommitted)) throw explained(failure, wasUndone, isCommitted)
     }
   }
@@ -183,6 +186,14 @@ private[fixes] final class WriteCommit(
 private object WriteCommit {
   private val LongestWait = 1.hour
   private val LongestPauseMillis = 2000L
+
+  /** The step that commits may take effect and fail all the same, if its answer is lost. */
+  def inDoubt(root: Path, failure: Throwable): CodedException = new CodedException(
+    ErrorCode.OUTCOME_UNKNOWN,
+    s"The write to $root may be saved, since its disk failed just as it committed: ${failure.getMessage}. " +
+      "Append no rows there to settle it, and look before you repeat it.",
+    failure
+  )
 
   def isPartition(folder: Path): Boolean = folder.getName.contains('=')
 }
