@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
+import hypercube.spark.fixes.WriteMarker;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -15,10 +16,11 @@ import org.apache.hadoop.fs.Path;
  *
  * <p>A conditional write chooses one draft for the folder. Whoever comes by then copies that draft, so a publisher that
  * dies is completed by the next, and one that wakes up late writes only the same bytes again. The first file is
- * unreadable until all the others are there, and the report comes last.
+ * unreadable until all the others are there, and the report comes last. Any text is valid CSV, so a marker fails those readers.
  */
 final class ObjectStoreCommit {
     private static final String CHOICE = "_draft.json";
+    private static final String MARKER = WriteMarker.PREFIX + "result.csv.gz";
     private static final String PLACEHOLDER = "This result is incomplete. It is whole once it has a _report.json.\n";
 
     record Choice(String draft, List<String> parts) {}
@@ -61,11 +63,16 @@ final class ObjectStoreCommit {
                 throw failure;
             }
         }
+        // A publisher that wakes up late may have put it there again.
+        removeMarker(chosen.parts());
         return chosen;
     }
 
     private void move(Path draft, List<String> parts) throws IOException {
         byte[] report = whole(new Path(draft, ResultPublisher.REPORT));
+        if (needsMarker(parts)) {
+            GatewayFiles.createIfAbsent(new Path(target, MARKER), PLACEHOLDER);
+        }
         if (parts.size() > 1) {
             GatewayFiles.createIfAbsent(new Path(target, parts.get(0)), PLACEHOLDER);
         }
@@ -73,7 +80,18 @@ final class ObjectStoreCommit {
             moveOnce(new Path(draft, part), new Path(target, part));
         }
         GatewayFiles.put(new Path(target, parts.get(0)), whole(new Path(draft, parts.get(0))), true);
+        removeMarker(parts);
         GatewayFiles.put(new Path(target, ResultPublisher.REPORT), report, true);
+    }
+
+    private static boolean needsMarker(List<String> parts) {
+        return parts.size() > 1 && !parts.get(0).endsWith(".parquet");
+    }
+
+    private void removeMarker(List<String> parts) throws IOException {
+        if (needsMarker(parts)) {
+            store.delete(new Path(target, MARKER), false);
+        }
     }
 
     private void moveOnce(Path part, Path place) throws IOException {

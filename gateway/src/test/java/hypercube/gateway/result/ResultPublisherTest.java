@@ -9,9 +9,12 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.ResultPathGuard;
 import hypercube.gateway.access.User;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -39,6 +42,25 @@ class ResultPublisherTest {
             String scratch = publisher.scratch().toUri().getPath();
             assertTrue(scratch.startsWith(folder + "/.at 10:30.drafts/"), scratch);
         }
+    }
+
+    /** The publisher stops at the third part, which is missing. */
+    @Test
+    void aCsvResultInAnObjectStoreFailsItsReadersUntilItIsWhole(@TempDir java.nio.file.Path folder) throws IOException {
+        var draft = Files.createDirectory(folder.resolve("draft"));
+        var parts = List.of("part-0.csv", "part-1.csv", "part-2.csv");
+        for (String name : List.of(parts.get(0), parts.get(1), ResultPublisher.REPORT)) {
+            Files.writeString(draft.resolve(name), "1\n");
+        }
+        String result = "file://" + Files.createDirectory(folder.resolve("result"));
+        var commit = new ObjectStoreCommit(new Path(result));
+        var rows = SparkSession.builder().sparkContext(spark).getOrCreate().read();
+        assertThrows(IOException.class, () -> commit.publish(new Path("file://" + draft), parts));
+        assertThrows(Exception.class, () -> rows.csv(result).count());
+
+        Files.writeString(draft.resolve(parts.get(2)), "1\n");
+        commit.recover();
+        assertEquals(3, rows.csv(result).count());
     }
 
     @Test

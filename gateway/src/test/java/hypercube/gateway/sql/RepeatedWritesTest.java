@@ -19,6 +19,7 @@ import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.input.FileListing;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -277,6 +278,38 @@ class RepeatedWritesTest {
         var refusal = assertThrows(CodedException.class, () -> FileListing.of("gated:" + out, hadoop));
         assertEquals(ErrorCode.TABLE_CHANGED, refusal.code());
         assertEquals(4, FileListing.of("gated:" + out, hadoop).files().size());
+    }
+
+    @Test
+    void aLoadsWildcardDoesNotPassOverAMarker() throws IOException {
+        var hadoop = spark.sessionState().newHadoopConf();
+        twoPartitions(0).mode("append").parquet(out.toString());
+        FileUtils.touch(new File(out, "part=1/part-unfinished-write-crashed.snappy.parquet"));
+        var refusal = assertThrows(CodedException.class, () -> FileListing.of(out + "/*/part-0*", hadoop));
+        assertTrue(refusal.getMessage().contains("part-unfinished-write-crashed"), refusal::getMessage);
+        assertEquals(1, FileListing.of(out + "/part=0/part-0*", hadoop).files().size());
+    }
+
+    @Test
+    @KnownIssue(name = "slow-listing-sees-part-of-append", failsWith = "A part of the append is read")
+    void stockSparkReadsAllOfAnAppendOrNone() {
+        var stock = spark.newSession();
+        stock.conf().set("spark.hypercube.fixes", false);
+        appendDuringTheNextListing();
+        long rows = stock.read().parquet("gated:" + out).count();
+        assertNull(GatedFiles.afterListing.get(), "The append met the listing");
+        assertTrue(rows == 2 || rows == 4, "A part of the append is read");
+    }
+
+    @Test
+    @KnownIssue(name = "stock-reader-skips-markers", failsWith = "A crashed write is read")
+    void stockSparksWildcardReadsNoCrashedWrite(@TempDir File crashed) {
+        twoPartitions(0).mode("append").parquet(out.toString());
+        GatedFiles.afterDeleting.set(() -> FileUtils.copyDirectory(out, crashed));
+        twoPartitions(10).mode("overwrite").parquet("gated:" + out);
+        var stock = spark.newSession();
+        stock.conf().set("spark.hypercube.fixes", false);
+        assertEquals(2, stock.read().parquet(crashed + "/*/part-0*").count(), "A crashed write is read");
     }
 
     /** Only one has a wildcard, since Spark would match two on different threads, and either could meet the gate. */

@@ -17,7 +17,7 @@ import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
-/** Refuses a listing of plain folders that has only a part of one write. Each listing is checked once. */
+/** Refuses a listing of plain folders that has only a part of one write. Each listing is made anew only once. */
 private final class RequireWholeWrites(session: SparkSession) extends (LogicalPlan => Unit) {
   import RequireWholeWrites._
 
@@ -31,12 +31,19 @@ private final class RequireWholeWrites(session: SparkSession) extends (LogicalPl
 
   private def check(listing: FileIndex, options: Map[String, String]): Unit = listing match {
     case plain: InMemoryFileIndex if plain.getClass == classOf[InMemoryFileIndex] =>
+      def hadoop = session.sessionState.newHadoopConfWithOptions(options)
+      def refuse(refusal: CodedException): Nothing = {
+        // A view or a catalog may keep the listing, and even a REFRESH would be refused for it.
+        plain.refresh()
+        throw refusal
+      }
+      for (marker <- SkippedMarkers.inListing(plain, options).orElse(SkippedMarkers.forMissingFile(plain, hadoop)))
+        refuse(SkippedMarkers.refusal(marker))
       for (first <- plain.allFiles().headOption if !checked.contains(first)) {
-        for (missing <- missingFile(plain, listAgain(plain.rootPaths, options))) {
-          // A view or a catalog may keep the listing, and even a REFRESH would be refused for it.
-          plain.refresh()
-          throw refusal(missing)
-        }
+        val isOneName =
+          plain.rootPaths.size == 1 && !options.contains(Wildcards) && !options.get("path").exists(isWildcard)
+        if (!isOneName) SkippedMarkers.besideChosenFiles(plain, hadoop).map(SkippedMarkers.refusal).foreach(refuse)
+        missingFile(plain, listAgain(plain.rootPaths, options)).map(refusal).foreach(refuse)
         checked.add(first)
       }
     case _ =>
@@ -74,9 +81,9 @@ private object RequireWholeWrites {
             table.copy(options =
               new CaseInsensitiveStringMap(options.asCaseSensitiveMap.asScala.toMap.updated(Wildcards, path).asJava))
         }
-
-    private def isWildcard(path: String) = path.exists("*?[{".contains(_))
   }
+
+  private def isWildcard(path: String) = path.exists("*?[{".contains(_))
 
   /** A file that the listing lacks, although it has others of the same write. */
   def missingFile(listing: InMemoryFileIndex, again: => InMemoryFileIndex): Option[String] =

@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.datasources._
  *
  * @param source the catalog's own, which holds the cache
  */
-private final class WholeWritesFileIndex(session: SparkSession, source: CatalogFileIndex)
+private final class WholeWritesFileIndex(session: SparkSession, source: CatalogFileIndex, options: Map[String, String])
     extends CatalogFileIndex(session, source.table, source.sizeInBytes) {
 
   override def refresh(): Unit = source.refresh()
@@ -26,7 +26,15 @@ private final class WholeWritesFileIndex(session: SparkSession, source: CatalogF
       refresh()
       checkedListing(filters)
     }
-    .fold(missing => throw RequireWholeWrites.refusal(missing), identity)
+    .fold(missing => throw RequireWholeWrites.refusal(missing), withoutSkippedMarkers)
+
+  private def withoutSkippedMarkers(listing: InMemoryFileIndex): InMemoryFileIndex = {
+    for (marker <- SkippedMarkers.inListing(listing, options)) {
+      refresh()
+      throw SkippedMarkers.refusal(marker)
+    }
+    listing
+  }
 
   /** Or a file that it lacks. Only a listing that is new costs a second one. */
   private def checkedListing(filters: Seq[Expression]): Either[String, InMemoryFileIndex] = {
@@ -63,7 +71,7 @@ private object WholeWritesFileIndex {
         plan.transformUpWithSubqueries {
           case scan @ LogicalRelationWithTable(files @ HadoopFsRelation(own: CatalogFileIndex, _, _, _, _, _), _)
               if own.getClass == classOf[CatalogFileIndex] =>
-            val checking = new WholeWritesFileIndex(files.sparkSession, own)
+            val checking = new WholeWritesFileIndex(files.sparkSession, own, files.options)
             scan.copy(files.copy(checking, options = files.options.updated(Mark, "true"))(files.sparkSession))
         }
   }

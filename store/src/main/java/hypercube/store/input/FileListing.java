@@ -218,10 +218,19 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
             GlobPattern glob = globOf(part);
             Predicate<String> wanted =
                     name -> glob.matches(name) && (!glob.hasWildcard() || isVisible(name) || asksForHidden(part, name));
+            // A wildcard that leaves a write's marker out may still match a part of that write.
+            Predicate<String> isMarker = name -> glob.hasWildcard() && name.startsWith(WriteMarker.PREFIX);
             List<FileStatus> next = new ArrayList<>();
             for (FileStatus match : matches) {
                 if (match.isDirectory()) {
-                    next.addAll(entries(system, match.getPath(), wanted));
+                    List<FileStatus> found = entries(system, match.getPath(), wanted.or(isMarker));
+                    boolean choosesFiles = found.stream()
+                            .anyMatch(entry -> entry.isFile()
+                                    && wanted.test(entry.getPath().getName()));
+                    found.stream()
+                            .filter(entry ->
+                                    choosesFiles || wanted.test(entry.getPath().getName()))
+                            .forEach(next::add);
                 }
             }
             matches = next;

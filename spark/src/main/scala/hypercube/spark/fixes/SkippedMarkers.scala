@@ -1,0 +1,51 @@
+package hypercube.spark.fixes
+
+import scala.util.Try
+
+import hypercube.core.error.{CodedException, ErrorCode}
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.FileSourceOptions
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
+
+/** Finds an unfinished write whose marker would not fail a reader, because that reader skips files. */
+private object SkippedMarkers {
+  private val Filters = Seq("pathGlobFilter", "modifiedBefore", "modifiedAfter")
+
+  /** One that the listing has, and that the reader's options pass over. */
+  def inListing(listing: InMemoryFileIndex, options: Map[String, String]): Option[Path] = {
+    val chosen = CaseInsensitiveMap(options)
+    val skipsFiles = new FileSourceOptions(chosen).ignoreCorruptFiles || Filters.exists(chosen.contains)
+    if (skipsFiles) listing.allFiles().map(_.getPath).find(isMarker) else None
+  }
+
+  /** One beside the files that a wildcard or a list of names has chosen. A folder that may not be listed shows none. */
+  def besideChosenFiles(listing: InMemoryFileIndex, settings: => Configuration): Option[Path] = {
+    lazy val hadoop = settings
+    val listed = listing.allFiles().map(_.getPath).toSet
+    val folders = listing.rootPaths.filter(listed).map(_.getParent).toSet -- listed.filter(isMarker).map(_.getParent)
+    folders.iterator
+      .flatMap(folder => Try(filesAt(folder, hadoop).list(folder)).getOrElse(Nil))
+      .map(_.getPath)
+      .find(isMarker)
+  }
+
+  /** Spark reads a table whose path is missing as empty. */
+  def forMissingFile(listing: InMemoryFileIndex, settings: => Configuration): Option[Path] =
+    listing.rootPaths match {
+      case Seq(root) if listing.allFiles().isEmpty =>
+        Try(new ReplacedFile(filesAt(root, settings), root).waitingPlace).getOrElse(None)
+      case _ => None
+    }
+
+  def refusal(marker: Path): CodedException = new CodedException(
+    ErrorCode.TABLE_CHANGED,
+    s"$marker shows that a write is changing these files, or crashed while it did. " +
+      "Read again once a write there has succeeded."
+  )
+
+  private def isMarker(file: Path): Boolean = file.getName.startsWith(StagedWrites.MarkerPrefix)
+
+  private def filesAt(path: Path, settings: Configuration) = new OutputFiles(path.getFileSystem(settings))
+}
