@@ -12,7 +12,7 @@ A late `TRUNCATE`, rollback or overwrite would have landed on later appends in t
 A transaction looks for a higher epoch when it begins, and again between writing its manifest and renaming it. [The decision](../decisions/writes-in-doubt.md) has the alternatives.
 
 A `df.write` makes the same check just before its commit. That is a check and not a fence, since its folder may be anywhere. A write that has passed it has its markers in place, so readers
-fail until it commits or the next write undoes it. Only a write to a new folder has no markers: if it is held between the check and its one rename, that can still take effect late, unless the folder exists by then.
+fail until it commits or the next write undoes it. A write to a new folder has no markers, and [a fence of its own](deposed-gateway-makes-a-folder.md).
 
 **Test.** `DeposedWriterTest` puts a takeover before each of a change's calls to the disk. `InterruptedWritesTest.aDeposedGatewaysWriteChangesNothing`, `ElectionTest`, and `faults/run doubts` on a cluster.
 

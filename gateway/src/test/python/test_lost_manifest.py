@@ -4,12 +4,9 @@ import urllib.error
 
 import pytest
 
-from known_issue import known_issue
-
 pytestmark = pytest.mark.timeout(600)
 
 
-@known_issue("status-ready-while-nothing-runs", fails_with="it says that it is ready")
 def test_a_gateway_that_can_run_nothing_says_so(open_gateway):
     open_gateway.connect().sql("CREATE TABLE t AS SELECT 1 AS n")
     open_gateway.kill()

@@ -82,7 +82,10 @@ public final class ClusterAdmin {
      * as soon as a daemon that keeps dying dies again; earlier deaths may have had a cause that has been mended since.
      */
     public ClusterStatus await(Consumer<String> notes) throws InterruptedException {
-        return await(ClusterStatus::ready, ClusterStatus::whole, notes);
+        return await(
+                ClusterStatus::takesCalls,
+                status -> status.whole() || status.takesCalls() && status.storeIsDamaged(),
+                notes);
     }
 
     /** Like {@link #await(Consumer)}, for the file system alone. */

@@ -61,7 +61,11 @@ public final class GatewayDaemon implements Daemon {
         try {
             byte[] state = new HttpRequests(spec.patience().dividedBy(2), Map.of())
                     .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
-            boolean active = new String(state, StandardCharsets.UTF_8).strip().equals("ready");
+            String[] lines = new String(state, StandardCharsets.UTF_8).strip().split("\n", 2);
+            boolean active = lines[0].equals("ready");
+            if (active && lines.length > 1) {
+                return DaemonHealth.of(DaemonHealth.State.MENDING, lines[1]).leading();
+            }
             return active
                     ? DaemonHealth.of(DaemonHealth.State.UP, layoutOf(spec, gateway))
                             .leading()

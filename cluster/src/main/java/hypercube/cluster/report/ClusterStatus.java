@@ -43,6 +43,16 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
 
     /** Whether loads and queries can run. */
     public boolean ready() {
+        return takesCalls() && !storeIsDamaged();
+    }
+
+    /** The active gateway says so. Only an operator can mend that, so there is nothing to wait for. */
+    public boolean storeIsDamaged() {
+        return count(DaemonRole.GATEWAY, health -> health.leader() && health.state() == DaemonHealth.State.MENDING) > 0;
+    }
+
+    /** Whether all the daemons serve that a query or a restore needs. */
+    public boolean takesCalls() {
         return storageReady()
                 && count(DaemonRole.MASTER, health -> health.leader() && health.serves()) > 0
                 && count(DaemonRole.WORKER, DaemonHealth::serves) > 0

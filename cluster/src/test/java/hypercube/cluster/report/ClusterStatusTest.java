@@ -32,6 +32,17 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aClusterWhoseStoreIsDamagedTakesCallsButIsNotReady() {
+        var status = statusOf(spec.machines());
+        var damaged =
+                DaemonHealth.of(DaemonHealth.State.MENDING, "CORRUPT_STORE").leading();
+        status.reports().values().forEach(report -> report.daemons().replace(DaemonRole.GATEWAY, damaged));
+        assertTrue(status.takesCalls());
+        assertFalse(status.ready() || status.whole());
+        assertTrue(status.text().startsWith("Not ready") && status.text().contains("CORRUPT_STORE"), status.text());
+    }
+
+    @Test
     void aStoppedMachinesCopiesAreInDoubtUntilTheLeaderHasMissedIt() {
         assertTrue(inDoubt(3, DaemonHealth.UP.leading()));
         assertFalse(inDoubt(3, hearing(3).leading()));

@@ -5,6 +5,7 @@ import hypercube.gateway.GatewayExitCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.UserRegistry;
 import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.internals.SparkInternals;
 import hypercube.gateway.internals.WebTab;
 import hypercube.gateway.leadership.Election;
 import hypercube.gateway.leadership.Leadership;
@@ -19,6 +20,7 @@ import hypercube.gateway.watchdog.Watchdog;
 import hypercube.spark.limits.BudgetGatheredRows;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.disk.StoreDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -101,7 +103,8 @@ public final class GatewayServer {
         var watchdog = Watchdog.start(spark, serverContext);
         var warm = new AtomicBoolean();
         var store = new CompletableFuture<Store>();
-        StatusServer.start(serverContext, new StoreMetrics(store), () -> {
+        var damage = new StoreDamage();
+        StatusServer.start(serverContext, new StoreMetrics(store), damage, () -> {
             if (!warm.get()) {
                 return Optional.of("it is opening the store");
             } else if (leadership.leader().isEmpty()) {
@@ -119,8 +122,13 @@ public final class GatewayServer {
             stand.run();
         }
         store.complete(VersionCatalog.of(session).store());
-        serverContext.watchContact(store.join()::requireReachable);
-        leadership.whenActive(epoch -> takeover.carryOut(store.join(), epoch));
+        damage.lookAt(store.join());
+        serverContext.watchContact(() -> {
+            store.join().requireReachable();
+            damage.lookAt(store.join());
+        });
+        StoreDisk disk = StoreDisk.at(GatewaySetting.STORE.text(serverContext.conf()), SparkInternals.hadoopSettings());
+        leadership.whenActive(epoch -> takeover.carryOut(store.join(), disk, epoch));
         warm.set(true);
         leadership.whenActive(epoch -> serverContext.layoutFollower().start(session));
         warmUp.storeOpened(store.join());

@@ -26,8 +26,12 @@ final class StatusServer {
 
     private StatusServer() {}
 
-    /** @param notReady why the gateway cannot serve now; empty if it can */
-    static void start(ServerContext serverContext, StoreMetrics store, Supplier<Optional<String>> notReady)
+    /**
+     * @param damage follows the first line of the answer, since the gateway still takes the calls that mend the store
+     * @param notReady why the gateway cannot serve now; empty if it can
+     */
+    static void start(
+            ServerContext serverContext, StoreMetrics store, StoreDamage damage, Supplier<Optional<String>> notReady)
             throws IOException {
         SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.HTTP_PORT.count(conf));
@@ -36,7 +40,9 @@ final class StatusServer {
                 notReady.get()
                         .map(why -> page(HTTP_UNAVAILABLE, why + "\n"))
                         .orElse(page(
-                                HTTP_OK, serverContext.leadership().isActive() ? "ready\n" : "ready to take over\n"));
+                                HTTP_OK,
+                                (serverContext.leadership().isActive() ? "ready\n" : "ready to take over\n")
+                                        + damage.notice()));
             case "/metrics" ->
                 page(HTTP_OK, metrics(serverContext) + gauges(GatewayNights.gauges()) + gauges(store.gauges()));
             case "/layout" ->

@@ -5,6 +5,7 @@ import hypercube.gateway.leadership.Election;
 import hypercube.gateway.sql.RequestKeys;
 import hypercube.spark.fixes.StagedWrites;
 import hypercube.store.Store;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.version.WriterFence;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a gateway does between becoming active and serving: it fences its predecessors out of the store. So whatever a
- * client finds here, no earlier gateway adds a version to it later.
+ * client finds here, no earlier gateway adds a version or a folder to it later.
  */
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -33,10 +34,15 @@ final class Takeover {
     }
 
     /** Tries until the store answers, or until another gateway has taken over. */
-    void carryOut(Store store, long epoch) {
+    void carryOut(Store store, StoreDisk disk, long epoch) {
         while (true) {
             try {
                 if (election.isEmpty() || claim(store.fence(), election.get(), epoch)) {
+                    if (election.isPresent()) {
+                        var fence = new NewFolderFence(disk, election.get().group());
+                        fence.discardNotedDrafts();
+                        StagedWrites.noteDrafts(fence::note);
+                    }
                     StagedWrites.guardCommits(() -> {
                         Runnable note = RequestKeys.beforeFileCommit();
                         return () -> {

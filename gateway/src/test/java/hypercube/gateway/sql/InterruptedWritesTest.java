@@ -5,16 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.gateway.server.NewFolderFence;
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.fixes.StagedWrites;
+import hypercube.store.disk.StoreDisk;
 import java.io.File;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.Validate;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.fs.FileSystem;
@@ -118,6 +122,7 @@ class InterruptedWritesTest {
             spark.sql("INSERT INTO t SELECT 0, 0 WHERE false");
             var repaired = ids();
             assertTrue(allowed.contains(repaired), run + " was repaired to " + repaired);
+            assertTrue(repaired.equals(OLD) || run.isConfirmed || run.toString().contains("saved"), run::toString);
             if (!run.hasStruck()) {
                 break;
             }
@@ -140,6 +145,37 @@ class InterruptedWritesTest {
         }
         assertEquals(OLD, ids());
         assertFalse(exists(new Path(fresh, "_SUCCESS")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"result", "day=1"})
+    void aNewFolderAppearsBeforeATakeoverOrNever(String name) throws IOException {
+        var store = StoreDisk.at(home + "/store", new HdfsConfiguration());
+        var fence = new NewFolderFence(store, "gateways");
+        var isDeposed = new AtomicBoolean();
+        StagedWrites.noteDrafts(fence::note);
+        StagedWrites.guardCommits(() -> () -> Validate.validState(!isDeposed.get(), "deposed"));
+        try {
+            for (int step = 1; ; step++) {
+                var folder = new Path(freshPath("hdfs"), name);
+                var wasThere = new AtomicBoolean();
+                isDeposed.set(false);
+                var run = new Interruption(step, false, () -> {
+                            isDeposed.set(true);
+                            fence.discardNotedDrafts();
+                            wasThere.set(exists(folder));
+                        })
+                        .of(() -> spark.range(1, 4, 1, 2).write().csv(folder.toString()));
+                if (!run.hasStruck()) {
+                    break;
+                }
+                assertEquals(wasThere.get(), exists(folder), run::toString);
+                assertEquals(wasThere.get(), run.isConfirmed, run::toString);
+            }
+        } finally {
+            StagedWrites.noteDrafts(draft -> () -> {});
+            StagedWrites.guardCommits(() -> () -> {});
+        }
     }
 
     @ParameterizedTest
@@ -281,9 +317,7 @@ class InterruptedWritesTest {
                     .of(() ->
                             spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString()));
             var found = read(() -> spark.read().csv(file.toString()));
-            if (found.isEmpty() && !exists(file)) {
-                found = read(() -> spark.read().csv(file.getParent() + "/.replaced-*/rows.csv"));
-            } else if (found.isEmpty()) {
+            if (found.isEmpty()) {
                 spark.range(0).write().mode("append").csv(file.toString());
                 found = read(() -> spark.read().csv(file.toString()));
             }
@@ -294,6 +328,127 @@ class InterruptedWritesTest {
                 assertEquals(1, diskOf(file).listStatus(file.getParent()).length);
                 break;
             }
+        }
+    }
+
+    @Test
+    void aTableOverThatFileIsNeverEmptyAndTheOverwriteCanBeRepeated() throws IOException {
+        for (int step = 1; ; step++) {
+            var file = new Path(freshPath("hdfs"), "rows.csv");
+            try (var out = diskOf(file).create(file)) {
+                out.writeBytes("1\n2\n3\n");
+            }
+            spark.sql("DROP TABLE IF EXISTS t");
+            spark.sql("CREATE TABLE t (id BIGINT) USING csv LOCATION '%s'".formatted(file));
+            Runnable write =
+                    () -> spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString());
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk).of(write);
+            read(() -> spark.table("t"))
+                    .ifPresent(ids -> assertTrue(List.of(OLD, List.of(11L, 12L)).contains(ids), run + " left " + ids));
+            write.run();
+            assertEquals(List.of(11L, 12L), ids(), run::toString);
+            if (!run.hasStruck()) {
+                break;
+            }
+        }
+    }
+
+    /** Each reader would pass over the markers. */
+    @Test
+    void aReaderThatSkipsFilesGetsAWholeResultOrNone() throws IOException {
+        for (int step = 1; ; step++) {
+            String folder = freshPath("local").toString();
+            spark.range(1, 4, 1, 1).write().parquet(folder);
+            spark.sql("DROP TABLE IF EXISTS t");
+            spark.sql("CREATE TABLE t (id BIGINT) USING parquet OPTIONS (ignoreCorruptFiles true) LOCATION '%s'"
+                    .formatted(folder));
+            var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
+                    .of(() ->
+                            spark.range(11, 13, 1, 2).write().mode("overwrite").parquet(folder));
+            String[] names = Stream.of(diskOf(new Path(folder)).globStatus(new Path(folder, "part-0*")))
+                    .map(file -> file.getPath().toString())
+                    .toArray(String[]::new);
+            List<Supplier<Dataset<Row>>> readers = List.of(
+                    () -> spark.table("t"),
+                    () -> spark.read().parquet(folder + "/part-0*"),
+                    () -> spark.read().option("pathGlobFilter", "part-0*").parquet(folder),
+                    () -> spark.read().parquet(names));
+            for (var reader : readers) {
+                read(reader)
+                        .ifPresent(ids -> assertTrue(
+                                List.of(OLD, List.of(11L, 12L)).contains(ids),
+                                "%s left %s for reader %d".formatted(run, ids, readers.indexOf(reader))));
+            }
+            if (!run.hasStruck()) {
+                break;
+            }
+        }
+    }
+
+    @Test
+    void soDoesOneOfACatalogsPartitions() throws IOException {
+        Form form = Form.DYNAMIC_PARTITIONS;
+        spark.conf().set("spark.sql.files.ignoreCorruptFiles", true);
+        try {
+            for (int step = 1; ; step++) {
+                createTable("local", form);
+                var run = new Interruption(step, true, InterruptedWritesTest::breakDisk).of(() -> spark.sql(form.sql));
+                read(() -> spark.table("t"))
+                        .ifPresent(ids -> assertTrue(List.of(OLD, form.result).contains(ids), run + " left " + ids));
+                spark.sql("INSERT INTO t SELECT 0, 0 WHERE false");
+                if (!run.hasStruck()) {
+                    break;
+                }
+            }
+        } finally {
+            spark.conf().unset("spark.sql.files.ignoreCorruptFiles");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "other", "same"})
+    void theNextSaveAsTableFindsTheTableThatACrashLeftAside(String path) throws Exception {
+        int crashes = 0;
+        for (int step = 1; ; step++) {
+            String database = "crashed_" + ++tables;
+            String table = database + ".kept";
+            spark.sql("CREATE DATABASE %s LOCATION '%s'".formatted(database, freshPath("local")));
+            String first = path.equals("same") ? freshPath("local").toString() : null;
+            String second = path.equals("other") ? freshPath("local").toString() : first;
+            overwriteOf(spark.range(1, 4, 1, 1).toDF(), first).saveAsTable(table);
+            Runnable write =
+                    () -> overwriteOf(spark.range(11, 13, 1, 1).toDF(), second).saveAsTable(table);
+            var run = crashOfCatalog(step, write);
+            if (!spark.catalog().tableExists(table)) {
+                crashes++;
+                var append = spark.range(0).write().mode("append");
+                if (path.equals("same")) {
+                    var refusal = assertThrows(Exception.class, () -> append.saveAsTable(table), run::toString);
+                    assertTrue(refusal.getMessage().contains("Repeat that overwrite"), refusal::toString);
+                } else {
+                    append.saveAsTable(table);
+                    assertEquals(Optional.of(OLD), read(() -> spark.table(table)), run::toString);
+                }
+                write.run();
+                assertEquals(Optional.of(List.of(11L, 12L)), read(() -> spark.table(table)), run::toString);
+                assertEquals(1, spark.catalog().listTables(database).count(), run::toString);
+            }
+            if (!run.hasStruck()) {
+                break;
+            }
+        }
+        assertTrue(crashes > 0, "No crash left the name without a table");
+    }
+
+    /** The catalog announces each change to its listeners before it makes it. */
+    private static Interruption crashOfCatalog(int step, Runnable write) {
+        var catalog = spark.sharedState().externalCatalog();
+        var gate = new SteppedFiles.CatalogGate();
+        catalog.addListener(gate);
+        try {
+            return new Interruption(step, true, InterruptedWritesTest::breakDisk).of(write);
+        } finally {
+            catalog.removeListener(gate);
         }
     }
 
@@ -418,7 +573,11 @@ class InterruptedWritesTest {
                     .toList());
         } catch (Exception failure) {
             String words = ExceptionUtils.getStackTrace(failure);
-            assertTrue(words.contains("part-unfinished-write-") || words.contains("PATH_NOT_FOUND"), words);
+            assertTrue(
+                    words.contains("part-unfinished-write-")
+                            || words.contains("PATH_NOT_FOUND")
+                            || words.contains("/.replaced-"),
+                    words);
             return Optional.empty();
         }
     }
@@ -429,7 +588,7 @@ class InterruptedWritesTest {
         private final boolean lasts;
         private final FailableRunnable<IOException> event;
         private final AtomicInteger steps = new AtomicInteger();
-        private Exception failure;
+        private Throwable failure;
         boolean isConfirmed;
 
         Interruption(int step, boolean lasts, FailableRunnable<IOException> event) {
@@ -447,7 +606,7 @@ class InterruptedWritesTest {
             try {
                 write.run();
                 isConfirmed = true;
-            } catch (Exception failed) {
+            } catch (Exception | LinkageError failed) {
                 failure = failed;
             } finally {
                 SteppedFiles.BEFORE_STEP.remove();

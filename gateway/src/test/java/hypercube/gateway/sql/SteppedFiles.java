@@ -11,6 +11,8 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.util.Progressable;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogEvent;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogEventListener;
 
 /** File systems that call a test before each change that the test's own thread makes. */
 final class SteppedFiles {
@@ -21,6 +23,20 @@ final class SteppedFiles {
     private static void step() throws IOException {
         if (BEFORE_STEP.get() != null) {
             BEFORE_STEP.get().run();
+        }
+    }
+
+    /** Makes each change of a catalog a step too. Spark passes on only those failures of a listener that are errors. */
+    static final class CatalogGate implements ExternalCatalogEventListener {
+        @Override
+        public void onEvent(ExternalCatalogEvent event) {
+            try {
+                if (event.getClass().getName().endsWith("PreEvent")) {
+                    step();
+                }
+            } catch (IOException crash) {
+                throw new LinkageError("The catalog is out of reach", crash);
+            }
         }
     }
 
