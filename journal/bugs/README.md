@@ -127,6 +127,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A disk that damaged a cell's files gave the code `FAILED`](damaged-cell-is-plain-failure.md)
 - [With three storage machines, a damaged copy was never mended](damaged-copy-never-mended.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](damaged-footer-invents-rows.md)
+- [A running NameNode did not notice that its image was damaged](damaged-image-unnoticed.md)
 - [Two kinds of damaged Parquet file were loaded](damaged-parquet-is-loaded.md)
 - [A load did not name a damaged Parquet file](damaged-parquet-is-not-named.md)
 - [Damage to Spark's own scratch files gave wrong answers](damaged-scratch-files.md)
@@ -139,11 +140,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [After a failover, dbt built models without its hooks' settings](dbt-goes-on-without-its-settings.md)
 - [Each dbt run replaced an incremental model if its schema named the catalog](dbt-incremental-loses-its-history.md)
 - [dbt-spark altered seeds, dropped a model before a refresh, and turned ANSI mode off](dbt-spark-alters-and-drops.md)
+- [A dbt project without our macros still lost data](dbt-without-macros.md)
 - [A gateway that died in a backup left its copy for ever](dead-backup-leaves-its-copy.md)
 - [A load saved the dead files of an Iceberg table that lay apart from its log](dead-files-apart-from-log.md)
 - [A query whose retry budget was spent started tasks for ever](declined-tasks-spin.md)
 - [An analyst's DELETEs could use up the store's reserve](deletes-use-up-the-reserve.md)
 - [A night kept the result of another version of a Delta table](delta-version-not-compared.md)
+- [A deposed gateway's new folder could appear late](deposed-gateway-makes-a-folder.md)
 - [A deposed gateway saved a change after its successor had shown that it was not saved](deposed-gateway-saves-late.md)
 - [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](deposed-namenode-answers-reads.md)
 - [A deposed NameNode had every copy of an acknowledged load deleted](deposed-namenode-deletes-blocks.md)
@@ -173,11 +176,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On a site's own Spark, EXPLAIN carried out an EXECUTE IMMEDIATE](explain-runs-execute-immediate.md)
 - [A failed overwrite of a static partition lost its previous rows](failed-overwrite-loses-partition.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](failed-pass-fetches-again.md)
+- [An append that failed in an outage was saved](failed-write-is-saved.md)
 - [After a failover, a half-written copy was never replaced](failover-forgets-a-copy.md)
 - [After a failover, a result held the files of two runs](failover-mixes-two-runs.md)
 - [A join that was left to Spark after an error failed if its condition read a shared choice](fallback-misses-a-shared-choice.md)
 - [A join that was left to Spark after an error met that error again in a night](fallback-was-reduced.md)
 - [Two files of a night were taken for one query](file-names-collide.md)
+- [A file that was put back under a running scan was not verified](file-replaced-under-scan.md)
 - [Files of a folder were left out of a load in silence, or loaded many times](files-left-out-of-a-folder.md)
 - [An aggregate failed on a row that its FILTER drops](filter-does-not-guard-aggregate.md)
 - [A filter failed over a table with wide decimals](filter-fails-over-decimal-arrays.md)
@@ -402,6 +407,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The parts of `randomSplit` over a join's RDD could overlap](rdd-random-split-overlaps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](rdd-repartition-after-a-loss.md)
 - [A user who may write nowhere missed input while two NameNodes claimed to lead](read-only-user-misses-input.md)
+- [A reader that skipped files read a crashed write as whole](readers-skip-markers.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](readers-wait-for-each-other.md)
 - [A client could not go on reading after a broken connection](reattached-client-loses-its-place.md)
 - [A block that was closed by a recovery did not survive a loss of power](recovered-close-is-not-synced.md)
@@ -425,6 +431,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A load was acknowledged, and its version did not exist](repeated-rename-is-acknowledged-unsaved.md)
 - [A `df.write` that was run again doubled or lost rows](repeated-write-doubles-rows.md)
 - [`INSERT ... REPLACE WHERE` was refused for a wrong reason](replace-where-is-forbidden.md)
+- [A crash left a replaced file or table under another name](replaced-file-left-aside.md)
 - [A replaced token still worked on a call that had been opened before](replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](report-says-running.md)
 - [A stock client's request hung at a gateway that was cut off from the cluster](request-hangs-at-cut-off-gateway.md)
@@ -519,6 +526,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A user who may write nowhere believed a leader that lagged behind a standby](standby-is-ahead-of-its-leader.md)
 - [An `UPDATE` or a `MERGE` that named `_version` failed](statement-names-hidden-column.md)
 - [The status suggested formatting a cluster that had data, and misnamed a safe mode](status-gives-wrong-advice.md)
+- [The status said ready while no query could run](status-ready-while-nothing-runs.md)
 - [The input that was said to stay was gathered into one task](staying-input-moves.md)
 - [A cancelled task's stop arrived late, and could cost its executor](stop-arrives-late.md)
 - [A gateway whose driver had stopped gave PySpark an error without a code](stopped-driver-has-no-code.md)

@@ -27,3 +27,6 @@ JDBC itself says that `executeQuery` is not for changes, and tools send them by 
 
 **What stays.** The table shows that no gateway can do better. The three methods send the same bytes, and the driver throws by itself once it has the whole answer. An answer has columns or has none,
 so either `executeQuery` or `executeUpdate` throws after saving, unless every change from JDBC is refused. The known issue `jdbc-throws-after-saving` has a test.
+
+A second reader looked for a way round it. Saving only when the rows are fetched would not do, since every method fetches the whole answer before it looks at it.
+Nor can a repeat be recognised: it has a new operation's id, like a second call that is meant.

@@ -48,3 +48,4 @@ How the promises were tested, and what each check found.
 - [A check of unions' copies, waiting queries and the DB-API driver](unions-waiting-queries-and-the-driver.md)
 - [Three testers at `5fadf869`, and a new tester for each group of fixes](three-testers-and-their-fixes.md)
 - [Striking the spare shards](striking-the-spares.md)
+- [A verdict on each known way to lose data](verdicts-on-known-losses.md)

@@ -431,6 +431,16 @@ class ForeignTablesTest {
     }
 
     @Test
+    @KnownIssue(name = "wildcard-gains-a-folder", failsWith = "A later folder is read")
+    void twoWildcardsOverSeveralFoldersReadOneState(@TempDir Path home) {
+        append(1, "parquet", home + "/a");
+        SparkSession night = batch(List.of());
+        List<String> first = rows(night, "FROM parquet.`" + home + "/*`");
+        append(1, "parquet", home + "/b");
+        assertEquals(first, rows(night, "FROM parquet.`" + home + "/?`"), "A later folder is read");
+    }
+
+    @Test
     void aCatalogsOldListingCatchesUpWithThePin() {
         site.sql("CREATE TABLE behind USING parquet AS SELECT 7L AS id");
         SparkSession night = batch(List.of());

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.error.CodedException;
 import hypercube.store.input.CsvOptions;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -553,6 +554,18 @@ class CsvExactRowsTest {
         Path root = it.folder().resolve("day" + ledger);
         it.spark().range(1).write().parquet(root + "/ledger=" + ledger);
         return root;
+    }
+
+    @Test
+    @KnownIssue(name = "csv-row-like-a-header", failsWith = MISREAD)
+    void aFirstRowThatLooksLikeAHeaderIsKept() {
+        assertExactOrRefused("[ada,ben] [user,owner]", "user,owner~ada,ben");
+    }
+
+    @Test
+    @KnownIssue(name = "csv-total-like-a-row", failsWith = MISREAD)
+    void aTotalWithAnUnknownLabelIsNoRow() {
+        assertExactOrRefused("[a,10] [b,20]", "payee,amount~a,10~b,20~Razem,30");
     }
 
     private void assertExactOrRefused(String expected, String file) {

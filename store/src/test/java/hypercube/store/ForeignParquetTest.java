@@ -5,6 +5,7 @@ import static hypercube.store.FooterEditor.editFooter;
 import static hypercube.store.FooterEditor.editPageHeader;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.ErrorCode;
@@ -210,6 +211,26 @@ class ForeignParquetTest {
         assertEquals(List.of("[" + json + "]"), it.rows("SELECT replace(to_json(v), '\"') FROM t"));
         Path malformed = shreddedVariant("malformed", parts.formatted("03020000020c07"));
         assertFails(ErrorCode.CORRUPT_FILE, "malformed.parquet holds a malformed", () -> it.append("t=" + malformed));
+    }
+
+    /** Like the readers of Iceberg and Delta Lake, Spark's second one gives only the variant that it has rebuilt. */
+    @Test
+    @KnownIssue(name = "shredded-variant-unchecked", failsWith = "A malformed part is read")
+    void anotherReaderRefusesItToo() throws Exception {
+        String parts = "value: NULL::BINARY, typed_value: [{value: unhex('%s'), typed_value: NULL::INT}]";
+        Path sound = shreddedVariant("sound", parts.formatted("0c07"));
+        Path malformed = shreddedVariant("malformed", parts.formatted("03020000020c07"));
+        var session = it.spark().newSession();
+        session.conf().set("spark.sql.sources.useV1SourceList", "");
+        assertEquals(
+                "[7]",
+                session.read()
+                        .parquet(sound.toString())
+                        .selectExpr("to_json(v)")
+                        .first()
+                        .get(0));
+        var rows = session.read().parquet(malformed.toString()).selectExpr("to_json(v)");
+        assertThrows(Exception.class, rows::collectAsList, "A malformed part is read");
     }
 
     @Test
