@@ -222,6 +222,7 @@ class ForeignParquetTest {
         Path malformed = shreddedVariant("malformed", parts.formatted("03020000020c07"));
         var session = it.spark().newSession();
         session.conf().set("spark.sql.sources.useV1SourceList", "");
+        session.conf().set("spark.sql.variant.pushVariantIntoScan", false);
         assertEquals(
                 "[7]",
                 session.read()
