@@ -149,6 +149,39 @@ class VectorPipelinesTest {
                 WINDOW w AS (PARTITION BY id %% 2 ORDER BY %s)""".formatted(frame));
     }
 
+    /** Each whole frame has every value of the cycle equally often, so all have one total. Added in any order, they would not. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            sum;     1e17, 1, 1, -1e17;                       550.0
+            sum;     1.7e308, 1.7e308, -1.7e308, -1.7e308, 1; 220.0
+            sum;     1e308, 1e308, 1, 1;                      Infinity
+            sum;     1e300, 4.9e-324, -1e300, 0;              1.36E-321
+            sum;     double('inf'), double('-inf');           NaN
+            avg;     -1e17, -3, NULL, 1e17;                   -1.0
+            var_pop; 1e15, 1e15 + 1, 1e15 + 2, 1e15 + 7;      7.25
+            var_pop; 1e200, -1e200;                           Infinity
+            var_pop; double('inf'), 1;                        NaN
+            """)
+    void aLongSlidingFrameOfDoublesIsRoundedOnce(String function, String cycle, double total) {
+        spark.conf().set("spark.hypercube.vector", true);
+        List<Row> totals = spark.sql("""
+                SELECT DISTINCT total FROM (
+                  SELECT id, %s(cycle[int(id %% size(cycle))]) OVER (ORDER BY id ROWS 1099 PRECEDING) AS total
+                  FROM (SELECT id, array(%s) AS cycle FROM range(4000)))
+                WHERE id >= 1100""".formatted(function, cycle)).collectAsList();
+        assertEquals(
+                List.of(total), totals.stream().map(row -> row.getDouble(0)).toList());
+    }
+
+    /** Whole numbers add up exactly in any order. The frames' lengths cross the limit of 1,024 rows in both directions. */
+    @Test
+    void aFrameThatIsLongAtTimesForgetsAnInfinityThatHasLeftIt() {
+        assertSameRows("""
+                SELECT id, sum(x) OVER w, round(var_pop(x) OVER w, 4)
+                FROM (SELECT id, id + int(900 * sin(id / 1000)) AS at, if(id = 2500, double('inf'), hash(id) % 50) AS x FROM range(9000))
+                WINDOW w AS (ORDER BY at RANGE 800 PRECEDING)""");
+    }
+
     @Test
     void keepsAnOrderThatAWindowsSortHadGiven() {
         spark.conf().set("spark.hypercube.vector", true);

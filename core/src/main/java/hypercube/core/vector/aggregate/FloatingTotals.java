@@ -45,6 +45,18 @@ public final class FloatingTotals {
         Arrays.fill(states, total * width, (total + 1) * width, 0);
     }
 
+    public void setSum(int total, long count, double sum) {
+        states[total * width + COUNT] = count;
+        states[total * width + SUM] = sum;
+    }
+
+    /** @param squares the sum of the squared distances from the mean */
+    public void setVariance(int total, long count, double mean, double squares) {
+        states[total * width + COUNT] = count;
+        states[total * width + MEAN] = mean;
+        states[total * width + SQUARES] = squares;
+    }
+
     /** Adds the rows from {@code from} up to {@code to} in their order. A null is left out. */
     public void add(int total, WordColumn values, int from, int to) {
         long[] words = values.words();
@@ -92,19 +104,6 @@ public final class FloatingTotals {
         int first = total * width + (isSum ? SUM : COUNT);
         for (int i = 0; i < results.size(); i++) {
             results.get(i).addWord(Double.doubleToLongBits(states[first + i]));
-        }
-    }
-
-    /** Adds the values of another total. An empty one becomes its copy, so that equal values keep a variance of just 0. */
-    public void merge(int total, int other) {
-        int at = other * width;
-        if (states[total * width + COUNT] == 0) {
-            System.arraycopy(states, at, states, total * width, width);
-        } else if (isSum) {
-            states[total * width + COUNT] += states[at + COUNT];
-            states[total * width + SUM] += states[at + SUM];
-        } else {
-            mergeVariance(total, states[at + COUNT], states[at + MEAN], states[at + SQUARES]);
         }
     }
 
