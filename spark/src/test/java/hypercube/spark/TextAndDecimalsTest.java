@@ -30,6 +30,8 @@ import scala.Option;
 /** The first three accounts are one double. */
 @Tag("slow")
 class TextAndDecimalsTest {
+    private static final String NUMERALS = "WITH v AS (FROM VALUES (900, '5'), (1000, '6') AS list(n, s)) ";
+
     private static SparkSession mended;
 
     @BeforeAll
@@ -595,6 +597,48 @@ class TextAndDecimalsTest {
         var refusal = assertThrows(AnalysisException.class, () -> rowsWithoutAnsi(sql.formatted("w")));
         assertEquals("MISSING_AGGREGATION", refusal.getCondition());
         assertEquals("[[false]]", rowsWithoutAnsi(sql.formatted("w::INT")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(coalesce(n, '0')) FROM v",
+                "SELECT n FROM v UNION ALL SELECT s FROM v ORDER BY 1 LIMIT 1",
+                "SELECT x FROM (SELECT if(n > 0, n, s) AS x FROM v) WHERE x > '950'",
+                "SELECT array_min(array(n, s)) FROM v"
+            })
+    void withoutAnsiANumberThatMeetsATextIsNotOrderedAsOne(String sql) {
+        var refusal = assertThrows(Exception.class, () -> rowsWithoutAnsi(NUMERALS + sql), sql);
+        assertTrue(refusal.getMessage().contains("is ordered as a text"), refusal.getMessage());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT max(coalesce(string(n), s)) FROM v;               [[900]]
+            SELECT max(int(coalesce(n, s))) FROM v;                  [[1000]]
+            SELECT max('a' || n) FROM v;                             [[a900]]
+            SELECT max(if(n < 0, 'none', n)) FROM v;                 [[900]]
+            SELECT count(*) FROM v WHERE coalesce(n, s) > 950;       [[1]]
+            """)
+    void butItIsWhereTheQuerySaysWhatItMeans(String sql, String expected) {
+        assertEquals(expected, rowsWithoutAnsi(NUMERALS + sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT coalesce(%s, 0D) FROM t WHERE id = 1",
+                "SELECT %s FROM t WHERE id = 1 UNION ALL SELECT 0D WHERE false",
+                "SELECT CASE WHEN id = 1 THEN %s ELSE sqrt(id) END FROM t WHERE id = 1",
+                "SELECT array(%s, 0D)[0] FROM t WHERE id = 1"
+            })
+    void anAccountBesideADoubleDoesNotBecomeItsNeighbour(String sql) {
+        for (String account : List.of("acct", "9007199254740992 + id")) {
+            var refusal = assertThrows(Exception.class, () -> rows(sql.formatted(account)), sql);
+            assertTrue(refusal.getMessage().contains("would be rounded to DOUBLE"), refusal.getMessage());
+        }
+        assertEquals("[[9.007199254740991E15]]", rows(sql.formatted("9007199254740990 + id")));
+        assertEquals("[[0.3333333333333333]]", rows(sql.formatted("id * 0.33333333333333333333")));
     }
 
     private static boolean onTheTenth(String condition, boolean ansi) {

@@ -13,12 +13,14 @@ import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -448,6 +450,32 @@ class TextParametersTest {
         assertTrue(refusal.getMessage().contains("is ordered as a text"), refusal.getMessage());
         session.conf().set(SessionSettingsGuard.PARAMETER + "high", "950");
         assertDoesNotThrow(() -> column(sql), "Both orders agree");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT :low < :high",
+                "SELECT id FROM t WHERE id * 950 BETWEEN least(:low, :high) AND greatest(:low, :high)",
+                "SELECT max(v) FROM VALUES (:low), (:high) AS list(v)",
+                "SELECT array_max(:both)"
+            })
+    void norAreAClientsStrings(String sql) {
+        Function<String, Executable> query =
+                high -> () -> session.sql(sql, Map.of("low", "900", "high", high, "both", new String[] {"900", high}))
+                        .collectAsList();
+        var refusal = assertThrows(Exception.class, query.apply("1000"), sql);
+        assertTrue(refusal.getMessage().contains("is ordered as a text"), refusal.getMessage());
+        assertDoesNotThrow(query.apply("950"), "Both orders agree");
+    }
+
+    @Test
+    void aClientsStringStaysAString() {
+        var row = session.sql(
+                        "SELECT typeof(:a), :a = :b, :a < :word, count_if(code < :a) FROM t",
+                        Map.of("a", "1", "b", "01", "word", "one"))
+                .first();
+        assertEquals("[string,false,true,1]", row.toString());
     }
 
     @Test

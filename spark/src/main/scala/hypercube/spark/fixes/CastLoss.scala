@@ -42,6 +42,7 @@ private final case class CastLoss(
         .orElse(within(map.valueArray(), ArrayType(source.valueType), ArrayType(target.valueType)))
     case (row: InternalRow, StructType(fields), StructType(targets)) =>
       firstOf(fields.length)(at => within(row.get(at, fields(at).dataType), fields(at).dataType, targets(at).dataType))
+    case (whole: Long, LongType, DoubleType) if -ExactInADouble < whole && whole < ExactInADouble => None
     case _ if !mayChange(own, other) => None
     case (micros: Long, _, DayTimeIntervalType(_, unit)) =>
       val kept = IntervalUtils.durationToMicros(IntervalUtils.microsToDuration(micros), unit)
@@ -129,6 +130,7 @@ private object CastLoss {
   case object FractionOnly extends Part
 
   val DigitsOfADouble: Int = 15
+  private val ExactInADouble: Long = 1L << 53
   private val TimeFollowsDate: Regex = "[0-9][ T]+[^ ]".r
   private val FinerThanMicros: Regex = "[.][0-9]{6}0*[1-9]".r
 

@@ -21,6 +21,20 @@ private final class CommonTypeChecks(plan: LogicalPlan) {
     case other => other
   }
 
+  /** The same for values of which one is taken. Beside a DOUBLE an amount is an approximation, but an account number is not. */
+  def chosen(group: Seq[Expression]): Seq[Expression] = checked(group).map {
+    case ImplicitCast(cast) if makesDoublesOfLongIntegers(cast) => Unrounded.below(cast, CastLoss.WholeOnly)
+    case other => other
+  }
+
+  private def makesDoublesOfLongIntegers(cast: Cast): Boolean =
+    CastLoss
+      .leaves(cast.child.dataType, cast.dataType)
+      .exists(PartialFunction.cond(_) {
+        case (LongType, DoubleType) => true
+        case (whole: DecimalType, DoubleType) => whole.scale == 0
+      })
+
   private def needsCheck(cast: Cast, group: Seq[Expression]): Boolean = {
     def isFloating(value: Expression, at: Int): Boolean =
       CastLoss.leaves(value.dataType, cast.dataType).lift(at).exists { case (own, _) =>
