@@ -13,7 +13,7 @@ And the cast to a parameter's type looked like one that Spark had added, which o
 
 Another tester found that intervals were still cut: for an `INTERVAL DAY`, 23 hours were 0 days, so `rings` found nothing. `CastLoss` now knows both kinds of interval.
 
-That tester also found a regression, which is [still open](../../README.md#known-issues). A body's subquery becomes a join, so the check of its argument also runs on rows for which an `if` skips the call.
+That tester also found a regression, which had [a later fix](guarded-argument-is-checked.md). A body's subquery becomes a join, so the check of its argument also runs on rows for which an `if` skips the call.
 We kept the check there, since the call would otherwise round in silence.
 
 **Test.** `StoredFunctionsTest`.

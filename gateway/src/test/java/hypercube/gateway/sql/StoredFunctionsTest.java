@@ -312,10 +312,23 @@ class StoredFunctionsTest {
     }
 
     @Test
-    @KnownIssue(name = "guarded-argument-is-checked", failsWith = "would be rounded")
     void anArgumentIsNotCheckedInARowThatSkipsTheCall() {
         String sql = "SELECT if(id % 2 = 0, sent(id / 2), 0) FROM pay";
         assertEquals("0 0 0 110 95", assertDoesNotThrow(() -> firstColumn(sql)));
+        assertEquals("110 95", firstColumn("SELECT sent(id / 2) FROM pay JOIN VALUES (2), (4) even(id) USING (id)"));
+        assertRefused("SELECT sent(id / 2) FROM pay", "would be rounded");
+        session.sql("CREATE OR REPLACE FUNCTION pays(payer INT) RETURN EXISTS (SELECT 1 FROM pay WHERE src = payer)");
+        assertEquals("2 4", firstColumn("SELECT id FROM pay WHERE if(id % 2 = 0, pays(id / 2), false)"));
+        assertRefused("SELECT id FROM pay WHERE pays(id / 2)", "would be rounded");
+        assertRefused("SELECT id FROM pay WHERE NOT pays(id / 2)", "would be rounded");
+    }
+
+    @Test
+    void aTableFunctionTakesASubquery() {
+        assertEquals(firstColumn("FROM paid_by(1)"), firstColumn("FROM paid_by((SELECT min(src) FROM pay))"));
+        assertEquals(
+                firstColumn("FROM paid_by(2)"),
+                firstColumn("WITH first AS (SELECT min(src) AS id FROM pay) FROM paid_by(src => (FROM first) + 1)"));
     }
 
     private void assertRefused(String sql, String words) {

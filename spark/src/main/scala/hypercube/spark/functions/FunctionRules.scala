@@ -9,7 +9,7 @@ import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.analysis._
 import org.apache.spark.sql.catalyst.expressions.{Expression, Literal, Unevaluable}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, SupportsSubquery}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern._
 import org.apache.spark.sql.types.DataType
@@ -41,7 +41,10 @@ object FunctionRules {
     override protected def withNewChildrenInternal(others: IndexedSeq[Expression]): Expression = copy(children = others)
   }
 
-  private final case class PendingTable(function: SqlFunction, arguments: Seq[Expression]) extends UnresolvedLeafNode {
+  /** Spark resolves the subqueries among its arguments only because it says that it supports them. */
+  private final case class PendingTable(function: SqlFunction, arguments: Seq[Expression])
+      extends UnresolvedLeafNode
+      with SupportsSubquery {
     override val nodePatterns: Seq[TreePattern] = Seq(UNRESOLVED_FUNCTION)
   }
 

@@ -1,5 +1,6 @@
 package hypercube.spark.functions
 
+import hypercube.spark.fixes.RefuseRoundedAssignments
 import hypercube.spark.logical.{Repeatability, WrittenCast}
 import org.apache.spark.sql.catalyst.analysis.SQLFunctionExpression
 import org.apache.spark.sql.catalyst.expressions._
@@ -7,7 +8,7 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.internal.SQLConf
-import org.apache.spark.sql.types.{DataType, StructField}
+import org.apache.spark.sql.types.{BooleanType, DataType, StructField}
 
 /**
  * Puts one call's arguments into a function's body. A constant goes in before the body is analysed, since `rings` or a LIMIT
@@ -47,8 +48,10 @@ private[functions] final class ParameterBinding(
     case _ => false
   }
 
-  def isReadInSubquery(body: Expression): Boolean = subqueriesOf(body).exists { rows =>
-    rows.collectWithSubqueries(_.expressions).flatten.exists(_.exists(_.isInstanceOf[Placeholder]))
+  def isReadInSubquery(body: Expression): Boolean = readInSubqueries(body).nonEmpty
+
+  private def readInSubqueries(body: Expression): Seq[Placeholder] = subqueriesOf(body).flatMap { rows =>
+    rows.collectWithSubqueries(_.expressions).flatten.flatMap(_.collect { case parameter: Placeholder => parameter })
   }
 
   def inValue(body: Expression): Expression = {
@@ -56,13 +59,30 @@ private[functions] final class ParameterBinding(
     if (reread.nonEmpty && subqueriesOf(body).isEmpty) withArgumentsFirst(body)
     else {
       requireDeterministic(reread)
-      filled(body, depth = 0)
+      withChecksOutside(body)
+    }
+  }
+
+  /**
+   * A subquery becomes a join, which computes its keys also for the rows that skip the call. So it reads each argument without
+   * the check for rounding, and the call makes that check first.
+   */
+  private def withChecksOutside(body: Expression): Expression = {
+    val read = readInSubqueries(body)
+    val checks = for {
+      (parameter, value) <- values if read.contains(parameter)
+      unchecked <- RefuseRoundedAssignments.unchecked(value)
+    } yield (parameter, value, unchecked)
+    val unchecked = checks.map { case (parameter, _, value) => parameter -> value }
+    val value = new Filling(unchecked ++ values).filled(body, depth = 0)
+    checks.map { case (_, checked, same) => EqualNullSafe(checked, same) }.foldRight(value) { (check, rest) =>
+      if (rest.dataType == BooleanType) And(check, rest) else If(check, rest, Literal(null, rest.dataType))
     }
   }
 
   def inTable(body: LogicalPlan): LogicalPlan = {
     requireDeterministic(values)
-    filled(body, depth = 0)
+    new Filling(values).filled(body, depth = 0)
   }
 
   private def requireDeterministic(reread: Seq[(Placeholder, Expression)]): Unit =
@@ -83,31 +103,36 @@ private[functions] final class ParameterBinding(
       case at => GetStructField(call, at)
     }
     val value = body.transformUp { case parameter: Placeholder =>
-      valueOf(parameter).fold[Expression](parameter)(inLambda)
+      valueOf(parameter, values).fold[Expression](parameter)(inLambda)
     }
     GetArrayItem(ArrayTransform(CreateArray(Seq(all)), LambdaFunction(value, Seq(call))), Literal(0))
   }
 
-  private def filled(plan: LogicalPlan, depth: Int): LogicalPlan =
-    plan.mapExpressions(filled(_, depth)).mapChildren(filled(_, depth))
+  /** @param among the first value for a parameter counts */
+  private final class Filling(among: Seq[(Placeholder, Expression)]) {
+    def filled(plan: LogicalPlan, depth: Int): LogicalPlan =
+      plan.mapExpressions(filled(_, depth)).mapChildren(filled(_, depth))
 
-  /** @param depth the subqueries between the call and this value */
-  private def filled(value: Expression, depth: Int): Expression = value match {
-    case ConstantKey(constant, _) => constant
-    case parameter: Placeholder => valueOf(parameter).fold(value)(argumentFor(parameter, _, depth))
-    case subquery: SubqueryExpression =>
-      val plan = filled(subquery.plan, depth + 1)
-      if (plan eq subquery.plan) subquery
-      else subquery.withNewPlan(plan).withNewOuterAttrs(SubExprUtils.getOuterReferences(plan))
-    // Spark would take an aggregate of nothing but the caller's columns for the caller's own.
-    case total: AggregateExpression if total.references.isEmpty =>
-      for (parameter <- total.collect { case own: Placeholder => own } if valueOf(parameter).exists(readsRows))
-        refuse(s"an aggregate in its body reads nothing but ${parameter.name}, whose argument must then be a constant")
-      total.mapChildren(filled(_, depth))
-    case _ => value.mapChildren(filled(_, depth))
+    /** @param depth the subqueries between the call and this value */
+    def filled(value: Expression, depth: Int): Expression = value match {
+      case ConstantKey(constant, _) => constant
+      case parameter: Placeholder => valueOf(parameter, among).fold(value)(argumentFor(parameter, _, depth))
+      case subquery: SubqueryExpression =>
+        val plan = filled(subquery.plan, depth + 1)
+        if (plan eq subquery.plan) subquery
+        else subquery.withNewPlan(plan).withNewOuterAttrs(SubExprUtils.getOuterReferences(plan))
+      // Spark would take an aggregate of nothing but the caller's columns for the caller's own.
+      case total: AggregateExpression if total.references.isEmpty =>
+        for (parameter <- total.collect { case own: Placeholder => own } if valueOf(parameter, among).exists(readsRows))
+          refuse(
+            s"an aggregate in its body reads nothing but ${parameter.name}, whose argument must then be a constant")
+        total.mapChildren(filled(_, depth))
+      case _ => value.mapChildren(filled(_, depth))
+    }
   }
 
-  private def valueOf(parameter: Placeholder): Option[Expression] = values.find(_._1 == parameter).map(_._2)
+  private def valueOf(parameter: Placeholder, among: Seq[(Placeholder, Expression)]): Option[Expression] =
+    among.find(_._1 == parameter).map(_._2)
 
   private def argumentFor(parameter: Placeholder, value: Expression, depth: Int): Expression =
     if (depth > 0 && !value.deterministic) refuse(computeFirst(parameter))
