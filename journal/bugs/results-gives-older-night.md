@@ -16,4 +16,4 @@
 
 - Expiry removed the night that had failed, and the stale result was read again. It now keeps that night (`ResultsTest.expiryKeepsTheFailureThatMakesAResultStale`).
 - `result_changes` took an older night for `previous` if the right one had lost its report, had a flipped bit in the report's version, or had an empty log. `ResultSeries` now holds each candidate against its night's log and fails, and reads the report of a night without a log (`DamagedRecordsTest`). So a comparison also reads the logs of the nights that lack the query, and their cache is larger. That was not timed. Other damage to a report, as to its `since`, still cannot be seen.
-- A back-test that fails stops a later night's readers, though one that succeeds is passed over. This stays open, since a log does not say that its query was a sweep.
+- A back-test that failed stopped a later night's readers, which had [a later fix](failed-back-test-stops-readers.md).

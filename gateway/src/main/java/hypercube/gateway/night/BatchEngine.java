@@ -39,6 +39,8 @@ public interface BatchEngine extends AutoCloseable {
     /** Is told before any query is checked. */
     void setDeadline(Instant deadline);
 
+    boolean isSweep(String sql);
+
     /** Finds the query's mistakes, and tells the engine what it joins on. A query that is slow to plan comes back as it is. */
     PendingQuery check(PendingQuery query);
 

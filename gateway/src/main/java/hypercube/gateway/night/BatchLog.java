@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** What has happened to each query so far, at this gateway and at those that began the same night before it. */
 final class BatchLog {
@@ -72,6 +73,11 @@ final class BatchLog {
     static Instant startOf(BatchOptions terms, InstantSource clock, Optional<BatchSummary> earlier) {
         return Instant.ofEpochMilli(earlier.map(BatchSummary::startedEpochMillis)
                 .orElse(Objects.requireNonNullElse(terms.startedEpochMillis(), clock.millis())));
+    }
+
+    synchronized BatchLog markingSweeps(Predicate<String> isSweep) {
+        entries.replaceAll((name, entry) -> isSweep.test(name) ? entry.asSweep() : entry);
+        return this;
     }
 
     BatchContext context() {

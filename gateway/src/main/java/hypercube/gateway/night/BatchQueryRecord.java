@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * What night.json says of one query. Its figures total all of its runs, the failed ones too.
  *
+ * @param swept whether it is a sweep, which a result's report tells only if there is one
  * @param completionSeconds from the night's start until the result was published
  * @param error why the query failed in the end
  * @param notes those of its result's report
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 public record BatchQueryRecord(
         String name,
         String analyst,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean swept,
         Status status,
         Long resultRows,
         Double completionSeconds,
@@ -50,7 +52,7 @@ public record BatchQueryRecord(
 
     static BatchQueryRecord waiting(String name, List<QueryAttempt> earlierRuns) {
         return new BatchQueryRecord(
-                name, PendingQuery.analystOf(name), Status.WAITING, null, null, null, earlierRuns, List.of());
+                name, PendingQuery.analystOf(name), false, Status.WAITING, null, null, null, earlierRuns, List.of());
     }
 
     /** For a result of which only the report is known. */
@@ -58,26 +60,30 @@ public record BatchQueryRecord(
         return waiting(name, List.of()).completed(report.path("result_rows").asLong(), 0, List.of());
     }
 
+    BatchQueryRecord asSweep() {
+        return new BatchQueryRecord(name, analyst, true, status, resultRows, completionSeconds, error, runs, notes);
+    }
+
     /** Adds a run that has begun, or replaces it now that it has ended. */
     BatchQueryRecord with(QueryAttempt run) {
         var others = runs.stream().filter(other -> !other.id().equals(run.id()));
         var all = Stream.concat(others, Stream.of(run)).toList();
-        return new BatchQueryRecord(name, analyst, Status.RUNNING, null, null, null, all, notes);
+        return new BatchQueryRecord(name, analyst, swept, Status.RUNNING, null, null, null, all, notes);
     }
 
     BatchQueryRecord completed(long rows, double atSeconds, List<String> onResult) {
-        return new BatchQueryRecord(name, analyst, Status.COMPLETE, rows, atSeconds, null, runs, onResult);
+        return new BatchQueryRecord(name, analyst, swept, Status.COMPLETE, rows, atSeconds, null, runs, onResult);
     }
 
     /** Once the night has ended nothing is running. */
     BatchQueryRecord stopped() {
         return status == Status.RUNNING
-                ? new BatchQueryRecord(name, analyst, Status.WAITING, null, null, null, runs, notes)
+                ? new BatchQueryRecord(name, analyst, swept, Status.WAITING, null, null, null, runs, notes)
                 : this;
     }
 
     BatchQueryRecord failed(CodedFailure why) {
-        return new BatchQueryRecord(name, analyst, Status.FAILED, null, null, why, runs, notes);
+        return new BatchQueryRecord(name, analyst, swept, Status.FAILED, null, null, why, runs, notes);
     }
 
     boolean hasEnded() {

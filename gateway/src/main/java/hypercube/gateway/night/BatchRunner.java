@@ -132,7 +132,8 @@ final class BatchRunner {
         long started = BatchLog.startOf(night.options(), now, earlier).toEpochMilli();
         BatchContext context = pin(started, earlier);
         folder.claim();
-        var proposed = new BatchLog(context, night.options(), now, night.names(), Optional.empty());
+        var proposed = new BatchLog(context, night.options(), now, night.names(), Optional.empty())
+                .markingSweeps(this::isSweep);
         folder.writeIfAbsent(BatchSummary.FILE, Json.write(proposed.soFar().unowned()));
         Optional<BatchSummary> found = folder.log();
         BatchSummary first = found.orElseThrow(
@@ -143,9 +144,13 @@ final class BatchRunner {
         if (started != first.startedEpochMillis() || !context.load().equals(first.load())) {
             context = pin(first.startedEpochMillis(), found);
         }
-        var resumed = new BatchLog(context, night.options(), clock, night.names(), found);
+        var resumed = new BatchLog(context, night.options(), clock, night.names(), found).markingSweeps(this::isSweep);
         folder.save(resumed.soFar());
         return resumed;
+    }
+
+    private boolean isSweep(String name) {
+        return engine.isSweep(night.queries().getOrDefault(name, ""));
     }
 
     private BatchContext pin(long started, Optional<BatchSummary> earlier) {

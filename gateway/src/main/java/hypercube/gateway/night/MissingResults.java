@@ -5,13 +5,15 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.hadoop.fs.Path;
 
 /** Tells a night that has failed to give a query's result from one that does not have the query, or is still working on it. */
 public final class MissingResults {
     /** @param runningAt when the log was saved, if it says that the night is running */
-    private record Log(Optional<Instant> runningAt, Map<String, BatchQueryRecord.Status> statuses) {}
+    private record Log(
+            Optional<Instant> runningAt, Map<String, BatchQueryRecord.Status> statuses, Set<String> sweeps) {}
 
     /** Only a small part of each log is kept. */
     private static final long MOST_LOG_BYTES = 128 << 20;
@@ -54,6 +56,16 @@ public final class MissingResults {
         }
     }
 
+    /** Whether the log can be read, and calls the query a sweep. */
+    static boolean isSwept(NamedNight night, String query) throws IOException {
+        try {
+            return cachedLogOf(night).filter(log -> log.sweeps.contains(query)).isPresent();
+        } catch (CodedException failure) {
+            NamedNight.requireDamagedLog(failure);
+            return false;
+        }
+    }
+
     /** Whether a reader that has to pass over this night fails, as it also does on a damaged log. */
     static boolean stopsReaders(NamedNight night, String query) throws IOException {
         try {
@@ -74,6 +86,11 @@ public final class MissingResults {
                 log.filter(BatchSummary::isRunning).map(last -> Instant.ofEpochMilli(last.updatedEpochMillis())),
                 log.stream()
                         .flatMap(last -> last.queries().stream())
-                        .collect(Collectors.toMap(BatchQueryRecord::name, BatchQueryRecord::status)));
+                        .collect(Collectors.toMap(BatchQueryRecord::name, BatchQueryRecord::status)),
+                log.stream()
+                        .flatMap(last -> last.queries().stream())
+                        .filter(BatchQueryRecord::swept)
+                        .map(BatchQueryRecord::name)
+                        .collect(Collectors.toSet()));
     }
 }

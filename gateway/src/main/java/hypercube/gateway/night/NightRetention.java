@@ -6,6 +6,7 @@ import hypercube.store.Store;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +55,7 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
             var series = new ResultSeries(store, query, nights);
             needed.addAll(neededForTheLatest(series, nights));
             needed.addAll(neededForTheRecent(series, query, nights, queriesOfRecent));
-            failureAfterTheLatest(series, query, nights).ifPresent(failed::add);
+            failed.addAll(failuresAfterTheLatest(series, query, nights));
         }));
         var kept = new HashSet<>(queriesOfRecent.keySet());
         kept.addAll(failed);
@@ -123,26 +124,36 @@ public record NightRetention(int keepLast, Duration keepYoungerThan) {
         return needed;
     }
 
-    /** The last night to have failed the query since the result that a night's readers get. It keeps them from that result. */
-    private static Optional<NamedNight> failureAfterTheLatest(
-            ResultSeries series, String query, List<NamedNight> nights) throws IOException {
+    /**
+     * The last night to have failed the query since the result that a night's readers get. If that is a back-test, which stops
+     * only other readers, also the last one that keeps them from that result.
+     */
+    private static List<NamedNight> failuresAfterTheLatest(ResultSeries series, String query, List<NamedNight> nights)
+            throws IOException {
         int latest = 0;
         while (latest < nights.size() && series.in(nights.get(latest)).isEmpty()) {
             latest++;
         }
         if (latest == nights.size()) {
-            return Optional.empty();
+            return List.of();
         }
-        int read = series.upTo(nights.get(latest), ResultOrigin.ANY_UNSWEPT)
+        NamedNight read = series.upTo(nights.get(latest), ResultOrigin.ANY_UNSWEPT)
                 .flatMap(ResultSeries.Entry::night)
-                .map(nights::indexOf)
-                .orElse(latest);
-        for (NamedNight night : nights.subList(0, read)) {
+                .orElse(nights.get(latest));
+        Optional<ResultOrigin> origin = series.in(read).map(ResultSeries.Entry::origin);
+        var failures = new ArrayList<NamedNight>();
+        for (NamedNight night : nights.subList(0, nights.indexOf(read))) {
             if (MissingResults.stopsReaders(night, query)) {
-                return Optional.of(night);
+                boolean isBackTest = origin.isPresent() && series.wouldPassOver(night, origin.get(), read);
+                if (failures.isEmpty() || !isBackTest) {
+                    failures.add(night);
+                }
+                if (!isBackTest) {
+                    break;
+                }
             }
         }
-        return Optional.empty();
+        return failures;
     }
 
     /** A query that has failed may still be resumed. After a recent night's plain result, the later ones need no older. */

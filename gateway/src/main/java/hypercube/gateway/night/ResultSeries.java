@@ -56,6 +56,16 @@ public final class ResultSeries {
         return chosen(nights.indexOf(night), true, later);
     }
 
+    /** Whether a later night's result would have been passed over for this one, if that night had given any. */
+    public boolean wouldPassOver(NamedNight later, ResultOrigin origin, NamedNight night) throws IOException {
+        NightVersion version = NightVersion.of(later);
+        return origin.parameters().isEmpty()
+                && (MissingResults.isSwept(later, query)
+                        || version.isKnown()
+                                && version.number() < origin.version()
+                                && !NightVersion.of(night).isUndoneIn(store));
+    }
+
     private Optional<Entry> chosen(int start, boolean countsStart, ResultOrigin later) throws IOException {
         Optional<Entry> latest = Optional.empty();
         Optional<Entry> best = Optional.empty();

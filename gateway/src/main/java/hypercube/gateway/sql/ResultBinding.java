@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.expressions.MetadataAttribute;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataType$;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 import scala.runtime.BoxedUnit;
 
 /**
@@ -93,16 +97,20 @@ final class ResultBinding {
         ResultCall call = Json.read(old.call(), ResultCall.class);
         prepare.accept(SparkSession.active());
         ResultMark fresh = call.answer(SparkSession.active());
-        boolean fits = DataType$.MODULE$.equalsIgnoreNullability(
-                fresh.rows().schema(), old.rows().schema());
+        var shown = new StructType(Stream.of(old.rows().schema().fields())
+                .filter(column -> !MetadataAttribute.isValid(column.metadata()))
+                .toArray(StructField[]::new));
+        boolean fits = DataType$.MODULE$.equalsIgnoreNullability(fresh.rows().schema(), shown);
+        boolean mustStay =
+                old.isUnderSince() || shown.size() < old.rows().schema().size();
         boolean isSame = fits && runsIn(fresh.rows()).equals(runsIn(old.rows()));
         // A resumed night compares plans, which must not show whether a DataFrame was built before its result or after.
         boolean isChained = GatewayNights.of(SparkSession.active())
                 .filter(night -> night.hasQuery(call.query()))
                 .isPresent();
-        if (isSame && (!isChained || old.isUnderSince())) {
+        if (isSame && (!isChained || mustStay)) {
             return old;
-        } else if (!fits || old.isUnderSince()) {
+        } else if (!fits || mustStay) {
             throw changed(call.query());
         }
         return fresh.withRows(StandIn.of(old.rows(), fresh.rows()));

@@ -78,7 +78,7 @@ final class ResultLookup {
                                         .orElse(first.get())
                                 : first.get(),
                         asked);
-                requireNoFailureIn(nights.subList(0, nights.indexOf(found.night)), found);
+                requireNoFailureIn(nights.subList(0, nights.indexOf(found.night)), found, skipsBackTests);
                 return found;
             }
         }
@@ -206,10 +206,12 @@ final class ResultLookup {
         return entry;
     }
 
-    private void requireNoFailureIn(List<NamedNight> passedOver, Found found) throws IOException {
+    private void requireNoFailureIn(List<NamedNight> passedOver, Found found, boolean skipsBackTests)
+            throws IOException {
+        ResultSeries series = seriesOf(found.night);
         for (NamedNight night : passedOver) {
             Optional<String> failure = MissingResults.failureOf(night, query);
-            if (failure.isPresent()) {
+            if (failure.isPresent() && !(skipsBackTests && series.wouldPassOver(night, found.origin, found.night))) {
                 String other = found.night.name();
                 throw notFound("%s %s. Resume that night%s."
                         .formatted(

@@ -108,6 +108,11 @@ final class SessionBatchEngine implements BatchEngine {
     }
 
     @Override
+    public boolean isSweep(String sql) {
+        return SweepClause.begins(sql);
+    }
+
+    @Override
     public void unpin(String name) {
         call("unpin", Map.of("name", name));
     }

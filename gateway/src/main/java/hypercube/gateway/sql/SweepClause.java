@@ -25,6 +25,10 @@ public record SweepClause(String values, String query) {
     private static final Pattern TOKEN =
             Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*+`|[()]");
 
+    static boolean begins(String sql) {
+        return SqlLexer.afterComments(START, sql).lookingAt();
+    }
+
     static Optional<SweepClause> in(String sql) {
         Matcher start = SqlLexer.afterComments(START, sql);
         if (!start.lookingAt()) {

@@ -16,7 +16,6 @@ import hypercube.gateway.night.NamedNights;
 import hypercube.store.Backup;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,11 +162,38 @@ class ResultsTest {
     }
 
     @Test
-    @KnownIssue(name = "failed-back-test-stops-readers", failsWith = "failed in the night trial")
     void aNightPassesOverABackTestThatHasFailed() {
         night("week", Map.of("watched", "SELECT 1"));
         night("trial", Map.of("watched", "SWEEP (VALUES (0), (1) AS p(days)) SELECT 1 / :days AS n"));
         assertEquals(Map.of(), errorsIn(night("daily", Map.of("alerts", "FROM results('watched')"))));
+        assertEquals("1", rows("FROM results('alerts')"));
+    }
+
+    @Test
+    void soItDoesOverOneOfAnOldVersionButNotOverAFailureBeforeIt() {
+        long old =
+                session.sql("CREATE TABLE watchlist AS SELECT 0 AS n").first().getAs("version");
+        session.sql("UPDATE watchlist SET n = 1");
+        var past = session.newSession();
+        past.conf().set(VersionCatalog.VERSION, old);
+        var watched = Map.of("watched", "SELECT 1 DIV n AS n FROM watchlist");
+        var reader = Map.of("alerts", "FROM results('watched')");
+        night("week", watched);
+        assertEquals(watched.keySet(), errorsIn(night(past, "trial", watched)).keySet());
+        assertEquals(Map.of(), errorsIn(night("monday", reader)));
+
+        night("broken", Map.of("watched", "SELECT 1 DIV 0 AS n"));
+        night(past, "retrial", watched);
+        night("other", Map.of("unrelated", "SELECT 1"));
+        session.sql("CALL expire_nights(keep => 1)");
+        String error = errorsIn(night("tuesday", reader)).get("alerts");
+        assertTrue(error.contains("failed in the night broken"), error);
+    }
+
+    @Test
+    void aResultTellsOfItsFiles() {
+        night("monday", Map.of("q", "SELECT 7 AS n"));
+        assertEquals("7", rows("SELECT n FROM results('q') WHERE _metadata.file_size > 0"));
     }
 
     @Test
