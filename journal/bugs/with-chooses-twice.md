@@ -21,3 +21,17 @@ An `OFFSET` gave 0 too, a `row_number()` 2 and a `max_by` 10. No floating sum wa
 **Cost.** The step's rows are stored, on two executors, with the columns and groups that any reader wants. A reader of one account therefore waits for the whole window if another reader wants all accounts. That was not timed.
 
 **Left.** A step is not shared if that might raise an error, or if it reads no table of the store. That is the known issue `guarded-choice-made-twice`.
+
+## What that fix had missed
+
+Another independent tester got 0 for 100 again on five executors, and wrong stored rows.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A `DELETE` or `UPDATE` with two subqueries over one view | Each whole subquery was a stage | `StoredSubqueries` first stores the choices that several of them have |
+| `uuid()` or `rand(7)` below the `LIMIT` | Only deterministic steps were shared, and a view's text gets new seeds for each use | Only a draw over a mere scan is left out. `ViewText` knows a view's random function by its place |
+| `LATERAL (... LIMIT 30)` | The `LIMIT` reads the outer row, and cannot be stored alone | The lateral join is stored |
+| A sample of groups | No sample was shared | Only a sample of a scan is not |
+| `DISTINCT` or `GROUP BY` under a collation | The first was no choice, and `COLLATE` was taken to fail | Both are listed |
+
+`ChoicesFromTablesTest` and `ChangesTest.twoSubqueriesOverOneViewGetTheSameChoice` have these.

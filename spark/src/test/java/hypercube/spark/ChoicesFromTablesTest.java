@@ -53,7 +53,8 @@ class ChoicesFromTablesTest {
                 "SELECT id, pad FROM acc LIMIT 100",
                 "SELECT id, pad FROM acc ORDER BY risk OFFSET 19900",
                 "SELECT id, max(pad) AS pad FROM acc GROUP BY id ORDER BY count(*) LIMIT 100",
-                "SELECT max_by(id, risk) AS id, max_by(pad, risk) AS pad FROM acc GROUP BY id % 100"
+                "SELECT max_by(id, risk) AS id, max_by(pad, risk) AS pad FROM acc GROUP BY id % 100",
+                "SELECT l.* FROM range(5) r, LATERAL (SELECT id, pad FROM acc WHERE risk = r.id LIMIT 20) l"
             })
     void allReadersGetTheSameRows(String choice) {
         spark.sql(choice).createOrReplaceTempView("chosen");
@@ -65,6 +66,40 @@ class ChoicesFromTablesTest {
             assertChoosesOnce(reader, "100");
         }
         assertChoosesOnce("WITH chosen AS (%s) %s".formatted(choice, readers.get(0)), "100");
+    }
+
+    /** Spark itself computes a WITH once if it draws, but not a view. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id, pad, uuid() AS tag FROM acc", "SELECT id, pad FROM acc WHERE rand(7) < 0.5"})
+    void soTheyDoFromAViewThatDraws(String rows) {
+        String choice = rows + " ORDER BY risk LIMIT 100";
+        String reader = "SELECT count(*) FROM drawn WHERE pad IN (SELECT 'p' || id FROM drawn)";
+        spark.sql(choice).createOrReplaceTempView("drawn");
+        assertChoosesOnce(reader, "100");
+        spark.sql("CREATE OR REPLACE TEMP VIEW drawn AS " + choice);
+        assertChoosesOnce(reader, "100");
+    }
+
+    @Test
+    void soTheyDoFromASampleOfGroups() {
+        assertChoosesOnce("""
+                WITH s AS (FROM (SELECT id, max(pad) AS pad FROM acc GROUP BY id) TABLESAMPLE (10 PERCENT))
+                SELECT count(*) FROM s WHERE pad NOT IN (SELECT 'p' || id FROM s)""", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT %s FROM acc GROUP BY 1",
+                "SELECT DISTINCT %s FROM acc",
+                "SELECT %s FROM acc EXCEPT SELECT 'x' COLLATE UTF8_LCASE"
+            })
+    void andTheSameSpellings(String distinct) {
+        assertChoosesOnce(
+                """
+                WITH s AS (%s) SELECT count(*) FROM s
+                WHERE n COLLATE UTF8_BINARY IN (SELECT n COLLATE UTF8_BINARY FROM s WHERE length(n) > 0)""".formatted(distinct.formatted("(if(id % 2 = 0, 'K', 'k') || id % 101) COLLATE UTF8_LCASE AS n")),
+                "101");
     }
 
     @Test

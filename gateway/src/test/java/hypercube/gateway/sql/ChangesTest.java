@@ -222,6 +222,14 @@ class ChangesTest {
     }
 
     @Test
+    void aCheckThatNeedsACastIsRefusedLikeAnyOther() {
+        assertRefused(
+                ErrorCode.BAD_SQL,
+                "table constraint",
+                "CREATE TABLE checked (amount DECIMAL(18, 2) CHECK (amount > 0))");
+    }
+
+    @Test
     void aMergeMayReadAView() {
         rows("CREATE VIEW early AS SELECT id FROM t WHERE day = 0");
         rows("MERGE INTO t USING early s ON t.id = s.id WHEN MATCHED THEN UPDATE SET note = 'early'");
@@ -248,6 +256,28 @@ class ChangesTest {
         assertEquals("[12,2]", rows("SELECT count(*), count_if(day = 9) FROM t"));
         rows("DELETE FROM t WHERE EXISTS (SELECT 1 FROM (%s) c WHERE c.id = t.id)".formatted(chosen));
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
+    }
+
+    /** The function orders the rows differently in each stage, as a shuffle may order ties. */
+    @Test
+    void twoSubqueriesOverOneViewGetTheSameChoice() {
+        UDF1<Long, Long> place = id -> (id + TURNS.getAndIncrement() / 12 * 4) % 12;
+        session.udf().register("place", place, DataTypes.LongType);
+        String top =
+                "SELECT id, -id AS minus FROM (SELECT id, place(id) AS at FROM range(0, 12, 1, 1)) ORDER BY at LIMIT 2";
+        rows("CREATE TEMP VIEW top AS " + top);
+        rows("UPDATE t SET note = string(-id IN (SELECT minus FROM top)) WHERE id IN (SELECT id FROM top)");
+        assertEquals("[old,10] [true,2]", rows("SELECT note, count(*) FROM t GROUP BY note"));
+        rows("WITH w AS (%s) DELETE FROM t WHERE id IN (SELECT id FROM w) AND -id IN (SELECT minus FROM w)"
+                .formatted(top));
+        assertEquals("[10]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void aStoredViewThatIsReadTwiceDrawsOnce() {
+        rows("CREATE OR REPLACE VIEW drawn AS SELECT id, uuid() AS tag FROM t ORDER BY rand() LIMIT 3");
+        assertEquals("[3]", rows("SELECT count(*) FROM drawn a JOIN drawn b USING (id, tag)"));
+        rows("DROP VIEW drawn");
     }
 
     /** Two spellings come in another order each time, as they may from a shuffle, and the first is kept. */

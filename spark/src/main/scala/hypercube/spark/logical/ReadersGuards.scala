@@ -30,7 +30,8 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
   private val keys = AttributeSet(step match {
     case aggregate: Aggregate => aggregate.aggregateExpressions.filter(aggregatesIn(_).isEmpty).map(_.toAttribute)
     case window: Window => window.partitionSpec.collect { case column: Attribute => column }
-    case project: Project => project.output
+    case _: Project | _: Distinct | _: SetOperation => step.output
+    case lateral: LateralJoin => lateral.left.output
     case distinct: Deduplicate => distinct.keys
     case _ => Nil
   })
@@ -176,7 +177,8 @@ private[spark] object ReadersGuards {
     case _: With | _: CommonExpressionDef | _: CommonExpressionRef | _: SortOrder | _: AggregateExpression => true
     case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: WindowFunction => true
     case _: Count | _: Min | _: Max | _: First | _: Last | _: MaxMinBy | _: CentralMomentAgg => true
-    case _: Collect[_] | _: PlainListAgg | _: NumberKey => true
+    case _: Collect[_] | _: PlainListAgg | _: NumberKey | _: Collate | _: ResolvedCollation => true
+    case Cast(value, _: StringType, _, _) if value.dataType.isInstanceOf[StringType] => true
     case _: TimestampAddInterval | _: DateAdd | _: DateSub | _: DateDiff | _: TruncInstant | _: GetTimeField => true
     case _: Upper | _: Lower | _: Concat | _: Substring | _: ExactSubstring | _: UnaryMathExpression
         if operator.dataType != LongType =>

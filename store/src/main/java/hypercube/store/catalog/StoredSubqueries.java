@@ -2,12 +2,15 @@ package hypercube.store.catalog;
 
 import hypercube.spark.logical.Materialized;
 import hypercube.spark.logical.PlanEquivalence;
+import hypercube.spark.logical.Repeatability;
 import hypercube.spark.logical.SharedSubplan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
@@ -34,7 +37,8 @@ import scala.runtime.BoxedUnit;
 /**
  * Makes a stage of each subquery of a DELETE, UPDATE or MERGE whose rows may be an arbitrary choice, as under a LIMIT.
  * Spark copies a subquery to find the files, and for an UPDATE again to find the rows that stay. If the copies chose
- * differently, rows would be lost or doubled. A stage is computed once, when the statement runs and has its estimate.
+ * differently, rows would be lost or doubled. A choice that several of those subqueries have, as when each reads one view,
+ * is a stage of its own. A stage is computed once, when the statement runs and has its estimate.
  */
 final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
     private static final List<Class<?>> MAY_CHOOSE =
@@ -43,30 +47,28 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     /** These choose only among texts that a collation makes equal. */
     private static final List<Class<?>> KEEP_ONE_SPELLING = List.of(Distinct.class, Intersect.class, Except.class);
 
-    private final List<LogicalPlan> subqueries;
+    private final Predicate<LogicalPlan> isWanted;
     private final Map<Object, SharedSubplan> stored = new HashMap<>();
 
-    private StoredSubqueries(LogicalPlan statement) {
-        this.subqueries = CollectionConverters.asJava(statement.subqueriesAll());
+    private StoredSubqueries(Predicate<LogicalPlan> isWanted) {
+        this.isWanted = isWanted;
     }
 
     static LogicalPlan in(LogicalPlan plan) {
         if (!(plan instanceof ReplaceData)) {
             return plan;
         }
-        var statement = (ReplaceData) plan.transformDownWithSubqueries(new StoredSubqueries(plan));
+        Set<Object> common = commonChoicesIn(plan);
+        LogicalPlan agreed = plan.transformDownWithSubqueries(
+                new StoredSubqueries(step -> isChoice(step) && common.contains(PlanEquivalence.key(step))));
+        var statement = (ReplaceData) agreed.transformDownWithSubqueries(new StoredSubqueries(isWholeIn(agreed)));
         CorrelatedChoices.refuseIn(statement);
         return statement;
     }
 
-    /** Only a whole subquery, or what has a name, is the same in every copy. */
     @Override
     public boolean isDefinedAt(LogicalPlan plan) {
-        if (!(plan instanceof SubqueryAlias || subqueries.contains(plan))) {
-            return false;
-        }
-        List<LogicalPlan> steps = stepsOf(plan);
-        return steps.stream().anyMatch(StoredSubqueries::mayChoose) && standsAlone(plan, steps);
+        return isWanted.test(plan);
     }
 
     @Override
@@ -74,6 +76,42 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
         SharedSubplan stage = stored.computeIfAbsent(
                 PlanEquivalence.key(plan), first -> new SharedSubplan(SparkSession.active(), plan, Option.empty()));
         return StandIn.of(plan, new Materialized(stage.plan().output(), stage).newInstance());
+    }
+
+    /** Only a whole subquery, or what has a name, is the same in every copy. */
+    private static Predicate<LogicalPlan> isWholeIn(LogicalPlan statement) {
+        List<LogicalPlan> subqueries = CollectionConverters.asJava(statement.subqueriesAll());
+        return plan -> (plan instanceof SubqueryAlias || subqueries.contains(plan))
+                && stepsOf(plan).stream().anyMatch(StoredSubqueries::mayChoose)
+                && standsAlone(plan, stepsOf(plan));
+    }
+
+    /** The keys of the choices that lie in several parts, each of which would be a stage. */
+    private static Set<Object> commonChoicesIn(LogicalPlan statement) {
+        Map<Object, LogicalPlan> parts = new HashMap<>();
+        collect(statement, isWholeIn(statement), parts);
+        Set<Object> seen = new HashSet<>();
+        return parts.values().stream()
+                .flatMap(part -> stepsOf(part).stream()
+                        .filter(StoredSubqueries::isChoice)
+                        .map(step -> PlanEquivalence.key(step))
+                        .distinct())
+                .filter(key -> !seen.add(key))
+                .collect(Collectors.toSet());
+    }
+
+    private static void collect(LogicalPlan plan, Predicate<LogicalPlan> isPart, Map<Object, LogicalPlan> parts) {
+        if (isPart.test(plan)) {
+            parts.put(PlanEquivalence.key(plan), plan);
+        } else {
+            CollectionConverters.asJava(plan.children()).forEach(child -> collect(child, isPart, parts));
+            CollectionConverters.asJava(plan.subqueries()).forEach(rows -> collect(rows, isPart, parts));
+        }
+    }
+
+    private static boolean isChoice(LogicalPlan step) {
+        boolean isListed = MAY_CHOOSE.contains(step.getClass()) || KEEP_ONE_SPELLING.contains(step.getClass());
+        return isListed && Repeatability.mayVary(step) && standsAlone(step, stepsOf(step));
     }
 
     private static List<LogicalPlan> stepsOf(LogicalPlan plan) {

@@ -2,6 +2,7 @@ package hypercube.store.catalog;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.spark.logical.ViewText;
 import hypercube.store.TableName;
 import hypercube.store.table.TableTraits;
 import java.util.ArrayDeque;
@@ -81,7 +82,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
     static LogicalPlan analyse(TableName name, String query) {
         try {
             LogicalPlan parsed =
-                    SparkSession.active().sessionState().sqlParser().parseQuery(query);
+                    ViewText.parse(SparkSession.active().sessionState().sqlParser(), name.toString(), query);
             return analyse(TableTraits.Kind.VIEW, name, query, parsed);
         } catch (ParseException malformed) {
             throw ExceptionUtils.asRuntimeException(malformed);

@@ -8,7 +8,8 @@ import hypercube.spark.logical.{
   PlanEquivalence,
   ReadersGuards,
   Repeatability,
-  TableSnapshot
+  TableSnapshot,
+  ViewText
 }
 import hypercube.spark.planner.rules.PlanInputs.mapBelow
 import hypercube.spark.runtime.HypercubeSettings
@@ -83,9 +84,8 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
       }
 
     private def stagesIn(plan: LogicalPlan, refused: Set[Any]): Map[Any, LogicalPlan] = {
-      lazy val worthIt =
-        if (isStaged) StageChoice.in(plan, HypercubeSettings.tuning(conf))(keyOf) -- refused
-        else stepsOf(plan).filter(choosesFromTables).flatMap(keyOf).toSet -- refused
+      def ofBatch = if (isStaged) StageChoice.in(plan, HypercubeSettings.tuning(conf))(keyOf) else Set.empty[Any]
+      lazy val worthIt = ofBatch ++ stepsOf(plan).filter(choosesFromTables).flatMap(keyOf) -- refused
       repeatedIn(plan, step => keyOf(step).exists(worthIt) || isOverABlock(step))
     }
 
@@ -118,7 +118,11 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     /** None for a step that cannot be shared, or that plainly has no other use. */
     private def keyOf(step: LogicalPlan): Option[Any] = {
       def mayRepeat = isCandidate(step, isStaged) && usesOfShape.getOrElse(shapeOf(step), 0) > 1 && canBeShared(step)
-      keys.getOrElseUpdate(step, Option.when(mayRepeat)(numbers.getOrElseUpdate(key(step), numbers.size)))
+      // A projection that changes nothing has the key of the step below it, of which it is no second use.
+      def isBelow(known: Any) = step.children.exists(_.exists(keyOf(_).contains(known)))
+      if (!keys.contains(step))
+        keys(step) = Option.when(mayRepeat)(numbers.getOrElseUpdate(key(step), numbers.size)).filterNot(isBelow)
+      keys(step)
     }
 
     private def isOverABlock(step: LogicalPlan): Boolean =
@@ -168,7 +172,8 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
 
     /** If Spark cannot optimise the query without the step, nothing is known of its readers. */
     private def mayNeedAGuard(plan: LogicalPlan, step: LogicalPlan, filtersEnter: Boolean): Boolean =
-      (worksByGroup(step) || step.isInstanceOf[Project]) && !isDraw(step) && {
+      !picksRows(step) && !isDraw(step) && !step
+        .isInstanceOf[WithCTE] && (chooses(step) || !step.isInstanceOf[Distinct]) && {
         val (guards, query) = (new ReadersGuards(step), plan.find(!_.isInstanceOf[Command]).getOrElse(plan))
         guards.mayBeNeededIn(query) && Try(guards.readersIn(session)(replacing(query, keyOf(step).toSet)))
           .fold(_ => true, guards.areNeeded(_, filtersEnter))
@@ -197,10 +202,13 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
   /** Equal for the uses of one step. Each use of a WITH numbers its definitions anew, and is inlined under aliases of its own. */
   private def key(step: LogicalPlan): Any = {
     val ids = step.collectWithSubqueries { case cte: CTERelationDef => cte.id }.distinct.sorted
-    PlanEquivalence.key(MarkCopiedSubplans.normalised(withNewColumnsForRollups(step)).transformUpWithSubqueries {
-      case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
-      case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
-    })
+    PlanEquivalence.key(
+      MarkCopiedSubplans
+        .normalised(withNewColumnsForRollups(ViewText.withSeedsByPlace(step)))
+        .transformUpWithSubqueries {
+          case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
+          case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
+        })
   }
 
   /**
@@ -218,16 +226,24 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
 
   private def isCandidate(step: LogicalPlan, isStaged: Boolean): Boolean = {
     def mayBeAStage = (groups(step) || step.isInstanceOf[GlobalLimit] || listsPaths(step)) && step.deterministic
-    choosesOverAJoin(step) || (if (isStaged) mayBeAStage else choosesFromTables(step))
+    choosesOverAJoin(step) || choosesFromTables(step) || isStaged && mayBeAStage
   }
 
   /** A step that reads a WITH is shared along with it. */
   private def choosesOverAJoin(step: LogicalPlan): Boolean =
     hasAJoin(step) && (if (step.isInstanceOf[WithCTE]) !step.deterministic else chooses(step))
 
-  /** A seeded sample of a table is the same for each scan, and may be large. */
-  private def choosesFromTables(step: LogicalPlan): Boolean =
-    chooses(step) && !step.isInstanceOf[Sample] && step.deterministic && readsASnapshot(step)
+  /** What is drawn for the rows of a mere scan is the same for each scan with that seed, and may be large. */
+  private def choosesFromTables(step: LogicalPlan): Boolean = {
+    def drawsOverAScan = (step.isInstanceOf[Sample] || isDraw(step)) && step.children.forall(_.find(!scans(_)).isEmpty)
+    chooses(step) && !drawsOverAScan && readsASnapshot(step)
+  }
+
+  private def scans(step: LogicalPlan): Boolean = step match {
+    case _: Project | _: Filter | _: Sample | _: Generate | _: Union | _: SubqueryAlias | _: View | _: LeafNode =>
+      step.subqueries.isEmpty
+    case _ => false
+  }
 
   private def readsASnapshot(step: LogicalPlan): Boolean = stepsOf(step).exists(TableSnapshot.of(_).nonEmpty)
 
@@ -240,7 +256,17 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
   private def shapeOf(step: LogicalPlan): Any = (step.nodeName, step.output.size, step.collectLeaves().size)
 
   private def chooses(step: LogicalPlan): Boolean =
-    picksRows(step) || isDraw(step) || worksByGroup(step) && Repeatability.mayVary(step)
+    picksRows(step) || isDraw(step) || choosesForEachRow(step) ||
+      (groups(step) || step.isInstanceOf[SetOperation]) && Repeatability.mayVary(step)
+
+  /** A choice that reads the outer row, as a LATERAL with a LIMIT does, can be shared only along with those rows. */
+  private def choosesForEachRow(step: LogicalPlan): Boolean =
+    (step.isInstanceOf[LateralJoin] || step.isInstanceOf[Project]) && step.expressions.exists(_.exists {
+      case _: Exists => false
+      case rows: SubqueryExpression =>
+        rows.isCorrelated && rows.plan.exists(part => picksRows(part) || groups(part) && Repeatability.isChoice(part))
+      case _ => false
+    })
 
   private def picksRows(step: LogicalPlan): Boolean = step match {
     case _: Sample | _: GlobalLimit | _: Offset => true
