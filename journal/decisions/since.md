@@ -94,3 +94,19 @@ Cytoscape.js comes as a WebJar, has no dependencies, and draws labels on a canva
 screenshot's pixels. The rows to draw travel in the result's report, which a resumed night and a copied result already read, so the client needs no Parquet reader.
 They are kept out of the gateway's own record of the query, which its web page shows. A force layout over all accounts was not tried: each connected
 group is laid out by itself. The first version put a group's accounts on a circle in no particular order, and its arrows crossed.
+
+## Updates and reloads
+
+The versions of rows say nothing of [a tuple that an update makes, or that a reload keeps](../bugs/since-repeats-or-misses.md). Only the last option was built, and none was timed.
+
+| Option | Why not |
+|---|---|
+| An update gives its rows a new `_version` | A change of a memo, or of a risk from 85 to 86, would repeat every old ring of that account |
+| A load keeps the versions of the rows that it saves again | Every reload would join two tables, and one column that changes daily would still make all rows new |
+| The whole result `EXCEPT ALL` that of V | A row that retention has deleted would cancel an appended one with the same selected values. It also reads the largest table in two versions |
+| Compare after any update of a table | A nightly update of `last_seen` would cost every hunt two whole queries, and repeat those that show it |
+| **The tuples with an added row, and the other tuples `EXCEPT ALL` those of V, if a tested column was updated or the table replaced** | |
+
+Only the changed tables are read as of V. The others give their old rows, which the layout has. The choice is made during analysis, so a relation carries what the plan relies on, and binding it to a version in which that no longer holds fails.
+
+Rows have no identity. So a ring whose corrected amount is both tested and shown comes again, with that amount. A `DELETE` and a rollback still make nothing new: retention would otherwise turn old payments into "first" ones, and a rollback brings back what has been reported.

@@ -45,6 +45,7 @@ public final class TableDraft {
     private final Set<String> removed = new HashSet<>();
     private final List<SnapshotContents.File> added = new ArrayList<>();
     private final Set<String> tablesRead = new HashSet<>();
+    private final Set<String> assigned = new HashSet<>();
     private Optional<Snapshot> base = Optional.empty();
     private Optional<SnapshotContents> found = Optional.empty();
     private Optional<SnapshotContents> replacement = Optional.empty();
@@ -95,6 +96,11 @@ public final class TableDraft {
     /** Notes a table that the statement reads, other than to rewrite it. */
     public void reads(String table) {
         tablesRead.add(table);
+    }
+
+    /** Notes a column to which the statement assigns in rows that were there before. */
+    public void assigns(String column) {
+        assigned.add(column);
     }
 
     /** Notes that the statement has a join or a subquery, which may mix the rows of its files. */
@@ -170,6 +176,7 @@ public final class TableDraft {
             examined.clear();
             removed.clear();
             added.clear();
+            assigned.clear();
             replacement = Optional.empty();
             effect = Effect.NONE;
         }
@@ -196,6 +203,8 @@ public final class TableDraft {
         }
         Optional<SnapshotContents> after = (effect == Effect.REPLACE ? replacement : before)
                 .map(table -> table.without(removed).followedBy(added))
+                .map(table ->
+                        removed.isEmpty() ? table : table.with(table.traits().updating(assigned, number)))
                 .map(table -> compaction.map(merged -> merged.applyTo(table)).orElse(table));
         if (after.isEmpty()) {
             tables.remove(name.toString());

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import hypercube.gateway.result.KeptResult;
 import hypercube.spark.fixes.ImplicitCast;
 import hypercube.spark.foreign.ForeignTables;
+import hypercube.spark.logical.SinceMarks;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collection;
@@ -112,7 +113,7 @@ sealed class PlanDigest permits ProvenanceDigest {
     boolean addNode(Object part) {
         if (part instanceof DataSourceV2Relation scan) {
             String snapshot = scan.table().properties().get(SNAPSHOT);
-            return snapshot != null && scan.options().isEmpty() && add(snapshot) && add(scan.output());
+            return snapshot != null && SinceMarks.areAllOptionsOf(scan) && add(snapshot) && add(scan.output());
         }
         Optional<KeptResult> kept = KeptResult.scannedBy(part);
         if (kept.isPresent()) {

@@ -32,7 +32,7 @@ import hypercube.spark.query.ExpectedQuery;
 import hypercube.spark.runtime.scope.PlanningLimit;
 import hypercube.spark.since.PartialColumns;
 import hypercube.store.ResultReport;
-import hypercube.store.catalog.ReplacedTables;
+import hypercube.store.catalog.ComparedTables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +132,7 @@ final class QueryProcedures {
                                     .orElse(call.text("sql")))
                             .ifPresent(since -> noteSince(run, since, query));
                     noteParameters(call, run);
-                    List<String> notes = ReplacedTables.notesOn(query);
+                    List<String> notes = ComparedTables.notesOn(query);
                     if (!notes.isEmpty()) {
                         run.query().note(TrackedQuery.NOTES, notes);
                     }

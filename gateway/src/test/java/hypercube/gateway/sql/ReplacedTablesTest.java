@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A report names each table whose replacement makes old tuples new, and no other. */
+/** A report names each table whose replacement makes a query compare two results, and no other. */
 @Tag("slow")
 class ReplacedTablesTest {
     @TempDir
@@ -27,7 +27,7 @@ class ReplacedTablesTest {
 
     private static SparkSession session;
 
-    /** By version 3 there are three tables. Each later version is one step, and all but the last have expired. */
+    /** By version 3 there are three tables. Each later version is one step. */
     @BeforeAll
     static void start() throws IOException {
         System.setProperty("spark.master", "local[2]");
@@ -38,11 +38,10 @@ class ReplacedTablesTest {
         load("party", false);
         load("party", true);
         load("pay", true);
-        session.sql("UPDATE pay SET id = id + 1");
+        session.sql("DELETE FROM pay WHERE id = 1");
         session.sql("CREATE OR REPLACE TABLE device AS SELECT * FROM device");
         load("fresh", false);
         session.sql("CREATE VIEW parties AS SELECT * FROM party");
-        session.sql("CALL expire(keep => 1)");
     }
 
     @AfterAll
@@ -59,7 +58,7 @@ class ReplacedTablesTest {
             FROM since(TABLE(party), 3) JOIN device USING (id)                          | party
             SINCE VERSION 4 FROM party JOIN device USING (id)                           | device
             SINCE VERSION 3 FROM pay JOIN fresh USING (id)                              | ''
-            SINCE VERSION 3 SELECT id FROM pay WHERE id NOT IN (FROM party)             | ''
+            SINCE VERSION 3 SELECT id FROM pay WHERE id NOT IN (FROM party)             | party
             SINCE VERSION 0 FROM party                                                  | ''
             FROM since(TABLE(party), 99)                                                | ''
             SELECT id FROM party WHERE _version > 3                                     | ''

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * A store and a DuckDB go through the same random history. For each random query, what is new since a version must be
  * DuckDB's present result EXCEPT ALL its result over the rows that were there by then. After appends alone, those are the
- * rows of that version. {@code -Dsince.first=100 -Dsince.seeds=200} runs other histories, and more of them, and
+ * rows of that version. After updates, the other tuples that the version lacked are new too. {@code -Dsince.first=100 -Dsince.seeds=200} runs other histories, and more of them, and
  * {@code -Dsince.inner=true} only inner joins over appends.
  */
 @Tag("slow")
@@ -56,8 +56,9 @@ class SinceFuzzTest {
                 var duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
             store = session;
             model = duckDb;
-            tell("SET threads = 1; SET disabled_optimizers = 'common_subplan'; CREATE SCHEMA now; CREATE SCHEMA was");
-            for (long seed : LongStream.range(first, first + Long.getLong("since.seeds", 3))
+            tell(
+                    "SET threads = 1; SET disabled_optimizers = 'common_subplan'; CREATE SCHEMA now; CREATE SCHEMA was; CREATE SCHEMA earlier");
+            for (long seed : LongStream.range(first, first + Long.getLong("since.seeds", 4))
                     .toArray()) {
                 check(seed);
                 System.out.println("Seed " + seed + ": " + tally);
@@ -76,6 +77,7 @@ class SinceFuzzTest {
         ids = 0;
         daysRise = seed % 3 != 0;
         for (String table : SinceQueries.TABLES) {
+            store.sql("DROP TABLE IF EXISTS " + table);
             tell("CREATE OR REPLACE TABLE main.%s_rows (%s, born BIGINT)".formatted(table, COLUMNS));
         }
         for (String table : SinceQueries.TABLES) {
@@ -86,7 +88,7 @@ class SinceFuzzTest {
             String table = appended % 2 == 0 ? "pay" : SinceQueries.TABLES.get(random.nextInt(3));
             load(table, true, 1 + random.nextInt(8));
             if (changesRows(seed)) {
-                change(table);
+                change(table, seed);
             }
             if (appended == seed % 5 + 1) {
                 compact("pay");
@@ -106,7 +108,7 @@ class SinceFuzzTest {
             load("pay", true, 1 + random.nextInt(6));
             load(SinceQueries.TABLES.get(random.nextInt(3)), true, 2);
             if (changesRows(seed) && random.nextBoolean()) {
-                change("pay");
+                change("pay", seed);
             }
             if (round == 1 && seed % 3 != 0) {
                 compact("pay");
@@ -122,6 +124,7 @@ class SinceFuzzTest {
                     "CREATE OR REPLACE VIEW %s.%s AS SELECT * EXCLUDE (born) FROM main.%2$s_%3$d WHERE born <= %4$d";
             tell(view.formatted("now", table, read, read));
             tell(view.formatted("was", table, read, since));
+            tell(view.formatted("earlier", table, updatesRows(seed) ? since : read, since));
         }
         SparkSession batch = store.newSession();
         batch.conf().set("spark.sql.planChangeValidation", true);
@@ -142,10 +145,12 @@ class SinceFuzzTest {
     }
 
     private void compare(SparkSession batch, String sql, Query query, long seed) throws SQLException {
-        for (String schema : List.of("now", "was")) {
+        for (String schema : List.of("now", "was", "earlier")) {
             tell("USE %s; CREATE OR REPLACE TABLE result AS %s".formatted(schema, query.tuples()));
         }
-        List<String> expected = ask(query.summary().formatted("FROM now.result EXCEPT ALL FROM was.result"));
+        String tuples = "(FROM now.result EXCEPT ALL FROM was.result) UNION ALL "
+                + "((FROM now.result INTERSECT ALL FROM was.result) EXCEPT ALL FROM earlier.result)";
+        List<String> expected = ask(query.summary().formatted(tuples));
         try (var watch = Hypercube.watch(batch, estimate -> {})) {
             var rows = batch.sql(sql).collectAsList().stream().map(row -> row.mkString("|"));
             assertEquals(expected, rows.sorted().toList(), "Seed %d: %s".formatted(seed, sql));
@@ -160,6 +165,11 @@ class SinceFuzzTest {
 
     private static boolean changesRows(long seed) {
         return seed % 2 == 1 && !Boolean.getBoolean("since.inner");
+    }
+
+    /** The other histories that change rows delete some. */
+    private static boolean updatesRows(long seed) {
+        return changesRows(seed) && seed % 4 == 3;
     }
 
     private void count(String what, boolean holds) {
@@ -206,12 +216,13 @@ class SinceFuzzTest {
     }
 
     /** Each takes some rows of most files, so that the others are rewritten. */
-    private void change(String table) throws SQLException {
-        String statement = List.of(
-                        "DELETE FROM %s WHERE day < " + (1 + random.nextInt(6)),
-                        "DELETE FROM %s WHERE mod(id, 7) = " + random.nextInt(7),
-                        "UPDATE %s SET amount = amount + 1, dst = src WHERE mod(id, 5) = " + random.nextInt(5))
-                .get(random.nextInt(3));
+    private void change(String table, long seed) throws SQLException {
+        String statement = updatesRows(seed)
+                ? "UPDATE %s SET dst = src WHERE mod(id, 5) = " + random.nextInt(5)
+                : List.of(
+                                "DELETE FROM %s WHERE day < " + (1 + random.nextInt(6)),
+                                "DELETE FROM %s WHERE mod(id, 7) = " + random.nextInt(7))
+                        .get(random.nextInt(2));
         store.sql(statement.formatted(table)).collectAsList();
         version = store.sql("CALL versions()").collectAsList().stream()
                 .mapToLong(row -> row.getAs("version"))

@@ -44,6 +44,7 @@ private[spark] object ExpandSince extends Rule[LogicalPlan] {
         Project(copy.output.zip(read.output).map { case (own, as) => Alias(own, as.name)(as.exprId) }, copy)
     }
 
-  private def renewed(plan: LogicalPlan): LogicalPlan =
+  /** A copy whose columns have new ids. */
+  private[since] def renewed(plan: LogicalPlan): LogicalPlan =
     DeduplicateRelations(Join(plan, plan, Inner, None, JoinHint.NONE)).children.last
 }

@@ -1,7 +1,7 @@
 package hypercube.spark.since
 
 import hypercube.spark.logical.Repeatability
-import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
+import org.apache.spark.sql.catalyst.expressions.{AttributeSet, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
@@ -9,24 +9,38 @@ import org.apache.spark.sql.catalyst.plans.logical._
  * above, those that sum up, sort or cut the tuples. Only the lower part is rewritten.
  */
 private final class NewAnswer(version: Long) {
-  private val tuples = new TuplesByAge(version)
-
   def of(query: LogicalPlan): LogicalPlan = {
     if (!TuplesByAge.readsVersions(query)) Since.refuse("it reads no table that has versions")
     answer(query)
   }
 
   private def answer(plan: LogicalPlan): LogicalPlan = plan match {
-    case _ if !TuplesByAge.readsVersions(plan) => tuples.allFresh(plan)
+    case _ if !TuplesByAge.readsVersions(plan) => LocalRelation(plan.output)
+    case groups: Aggregate if !sumsUp(groups.child) && !isSorted(groups.child) =>
+      requireClear(groups)
+      groups.copy(child = newTuples(groups.child, groups.references))
     case _ if sumsUp(plan) =>
       requireClear(plan)
       plan.mapChildren(answer)
     case _ if isSorted(plan) => plan.mapChildren(answer)
-    case _ =>
-      val fresh = tuples.allFresh(plan)
-      if (copiesAChoice(plan))
-        Since.refuse("its tuples depend on chance, or on an arbitrary choice such as a LIMIT in a subquery")
-      fresh
+    case _ => newTuples(plan, plan.outputSet)
+  }
+
+  /** @param read the columns that the steps above read. Another's update makes no tuple new, and it may be left out */
+  private def newTuples(plan: LogicalPlan, read: AttributeSet): LogicalPlan = {
+    val changed = new ChangedTables(plan, version)
+    val tuples = new TuplesByAge(version, changed.isReplaced)
+    val marked = changed.marked
+    val fresh = tuples.allFresh(marked)
+    if (copiesAChoice(plan) || changed.exist && !plan.deterministic)
+      Since.refuse("its tuples depend on chance, or on an arbitrary choice such as a LIMIT in a subquery")
+    if (!changed.exist) fresh
+    else {
+      val columns = plan.output.filterNot((changed.updatedColumns -- read).contains)
+      val old = Project(columns, KnownRows.revealed(tuples.old(marked)))
+      val made = BagDifference.of(ExpandSince.renewed(old), ExpandSince.renewed(Project(columns, changed.earlier)))
+      Union(Project(columns, fresh), made)
+    }
   }
 
   /** Each branch has its own copy of what is joined and looked up, and would choose for itself. */

@@ -14,9 +14,11 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  * reduction starts. The branches are united only at the top, so that they run side by side in one round.
  *
  * Every plan that is returned has the columns of the one that was given, with the same ids.
+ *
+ * @param isAllOld whether a table's rows count as old whatever their versions
  */
-private final class TuplesByAge(version: Long) {
-  import TuplesByAge._
+private final class TuplesByAge(version: Long, isAllOld: DataSourceV2Relation => Boolean) {
+  import TuplesByAge.{rowsOf => _, _}
 
   def allFresh(plan: LogicalPlan): LogicalPlan = united(fresh(plan), plan)
 
@@ -94,12 +96,8 @@ private final class TuplesByAge(version: Long) {
     Project(join.output, Filter(Or(IsNull(isNew), Not(isNew)), joined(all)))
   }
 
-  private def rowsOf(table: DataSourceV2Relation, compare: (Expression, Expression) => Expression): LogicalPlan = {
-    val (exposed, origin) = RowOrigins.exposedBy(table).get
-    val marked = RowOrigins.askedSince(origin).asInstanceOf[AttributeReference]
-    val scan = exposed.copy(output = exposed.output.map(column => if (column == origin) marked else column))
-    Project(table.output, Filter(compare(marked, Literal(version)), scan))
-  }
+  private def rowsOf(table: DataSourceV2Relation, compare: Comparison): LogicalPlan =
+    TuplesByAge.rowsOf(table, compare, if (isAllOld(table)) Long.MaxValue else version)
 
   private def metByOld(witness: Expression): Expression = over(witness, old)
 
@@ -126,6 +124,15 @@ private final class TuplesByAge(version: Long) {
 }
 
 private object TuplesByAge {
+  type Comparison = (Expression, Expression) => Expression
+
+  def rowsOf(table: DataSourceV2Relation, compare: Comparison, version: Long): LogicalPlan = {
+    val (exposed, origin) = RowOrigins.exposedBy(table).get
+    val marked = RowOrigins.askedSince(origin).asInstanceOf[AttributeReference]
+    val scan = exposed.copy(output = exposed.output.map(column => if (column == origin) marked else column))
+    Project(table.output, Filter(compare(marked, Literal(version)), scan))
+  }
+
   def readsVersions(plan: LogicalPlan): Boolean = plan.exists {
     case table: DataSourceV2Relation => RowOrigins.exposedBy(table).isDefined
     case known: KnownRows => known.areNew

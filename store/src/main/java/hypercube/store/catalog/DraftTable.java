@@ -2,6 +2,7 @@ package hypercube.store.catalog;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.spark.logical.ChangingTable;
 import hypercube.store.TableDraft;
 import hypercube.store.input.InputSchema;
 import hypercube.store.table.IcebergSchema;
@@ -32,7 +33,12 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The table that a statement is changing. Spark plans the statement, and what it writes goes to the draft. */
 record DraftTable(TableDraft draft, StructType schema, Optional<SnapshotTable> stored)
-        implements SupportsRead, SupportsWrite, SupportsRowLevelOperations, SupportsMetadataColumns, TruncatableTable {
+        implements SupportsRead,
+                SupportsWrite,
+                SupportsRowLevelOperations,
+                SupportsMetadataColumns,
+                TruncatableTable,
+                ChangingTable.Source {
     /** A table that the statement makes. Its columns keep their names and types, and may all be NULL. */
     static DraftTable create(TableDraft draft, TableInfo info) {
         boolean isPlain = info.partitions().length == 0
@@ -89,6 +95,11 @@ record DraftTable(TableDraft draft, StructType schema, Optional<SnapshotTable> s
     @Override
     public MetadataColumn[] metadataColumns() {
         return stored.map(SnapshotTable::metadataColumns).orElse(new MetadataColumn[0]);
+    }
+
+    @Override
+    public ChangingTable current() {
+        return stored.orElseThrow();
     }
 
     @Override

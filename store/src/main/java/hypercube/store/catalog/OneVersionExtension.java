@@ -1,5 +1,9 @@
 package hypercube.store.catalog;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
+import hypercube.spark.fixes.KeepUnchangedMatchesOnce;
+import hypercube.spark.logical.SinceMarks;
 import hypercube.spark.logical.TableSnapshot;
 import hypercube.store.TableDraft;
 import hypercube.store.version.LoadVersion;
@@ -39,10 +43,11 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         extensions.injectHintResolutionRule(session -> PivotSource.recorder());
         extensions.injectResolutionRule(session -> StoredView.expansion());
         extensions.injectHintResolutionRule(session -> new HiddenColumnRules.RefuseAssignments());
+        extensions.injectHintResolutionRule(session -> new RecordAssignedColumns());
         extensions.injectResolutionRule(session -> new HiddenColumnRules.RewriteAtOnce());
         extensions.injectPostHocResolutionRule(session -> new FileSearchRule());
-        extensions.injectHintResolutionRule(session -> new UnchangedMatches.NumberRows());
-        extensions.injectPostHocResolutionRule(session -> new UnchangedMatches.KeepOnePair());
+        extensions.injectPostHocResolutionRule(session ->
+                new KeepUnchangedMatchesOnce(plan -> VersionCatalog.draft().isPresent()));
         extensions.injectPostHocResolutionRule(session -> new RefreshViewsForSince());
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
@@ -136,6 +141,12 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
             SnapshotTable bound = catalog.table(read, analysed.name())
                     .filter(table -> table.schema().equals(ownColumns(relation)))
                     .orElseThrow(() -> ViewBinding.changed(analysed.name(), read));
+            if (SinceMarks.isOutdated(relation, bound)) {
+                throw new CodedException(
+                        ErrorCode.TABLE_CHANGED,
+                        "The table %s was replaced or updated after this query for new tuples was built on it; build it again."
+                                .formatted(bound.name()));
+            }
             return relation.copy(
                     bound,
                     relation.output(),

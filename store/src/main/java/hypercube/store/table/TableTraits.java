@@ -3,7 +3,9 @@ package hypercube.store.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collection;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -14,13 +16,19 @@ import java.util.stream.Stream;
  * @param function the definition of a function, which has no files either; otherwise null
  * @param shared whether everybody may read it, though an analyst owns it
  * @param widened the columns that some files store in a narrower type
+ * @param updated for each column to which an UPDATE or MERGE has assigned, the last version that did
  */
 public record TableTraits(
         String view,
         @JsonInclude(JsonInclude.Include.NON_NULL) FunctionDefinition function,
         boolean shared,
-        Set<String> widened) {
-    public static final TableTraits NONE = new TableTraits(null, null, false, Set.of());
+        Set<String> widened,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> updated) {
+    public static final TableTraits NONE = new TableTraits(null, null, false, Set.of(), Map.of());
+
+    public TableTraits {
+        updated = updated == null ? Map.of() : updated;
+    }
 
     /** What a name in a version stands for. */
     public enum Kind {
@@ -35,11 +43,11 @@ public record TableTraits(
     }
 
     public static TableTraits ofView(String query) {
-        return new TableTraits(query, null, false, Set.of());
+        return new TableTraits(query, null, false, Set.of(), Map.of());
     }
 
     public static TableTraits ofFunction(FunctionDefinition function) {
-        return new TableTraits(null, function, false, Set.of());
+        return new TableTraits(null, function, false, Set.of(), Map.of());
     }
 
     public Kind kind() {
@@ -55,12 +63,18 @@ public record TableTraits(
     }
 
     public TableTraits sharing(boolean isShared) {
-        return new TableTraits(view, function, isShared, widened);
+        return new TableTraits(view, function, isShared, widened, updated);
     }
 
     public TableTraits widening(Collection<String> columns) {
         Set<String> all = new TreeSet<>(widened);
         all.addAll(columns);
-        return new TableTraits(view, function, shared, all);
+        return new TableTraits(view, function, shared, all, updated);
+    }
+
+    public TableTraits updating(Collection<String> columns, long version) {
+        Map<String, Long> all = new TreeMap<>(updated);
+        columns.forEach(column -> all.put(column, version));
+        return new TableTraits(view, function, shared, widened, all);
     }
 }

@@ -1,0 +1,169 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.error.ErrorCode;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.client.SessionFactory;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reload repeats no old tuple, and a tuple that an update makes is new. */
+@Tag("slow")
+class SinceChangedTablesTest {
+    private static final String RISKY = "FROM pay JOIN party ON src = party.id WHERE risk > 80";
+    private static final String PAYMENTS = "SELECT pay.id " + RISKY;
+    private static final String RINGS = "SELECT a.id FROM pay a JOIN pay b ON a.dst = b.src "
+            + "JOIN pay c ON b.dst = c.src AND c.dst = a.src WHERE a.id < b.id AND a.id < c.id";
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession session;
+
+    private long since;
+
+    @BeforeAll
+    static void start() {
+        System.setProperty("spark.master", "local[2]");
+        session = SessionFactory.embedded(home);
+        System.clearProperty("spark.master");
+        session.conf().set("spark.sql.planChangeValidation", true);
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+    }
+
+    /** The payments 1 to 3 are a ring, and 4 to 6 nearly one. Only the party 1 is risky. */
+    @BeforeEach
+    void makeTables() {
+        session.sql("CREATE OR REPLACE TABLE pay AS FROM VALUES (1, 1, 2, 'a'), (2, 2, 3, 'a'), (3, 3, 1, 'a'), "
+                + "(4, 4, 5, 'a'), (5, 5, 6, 'a'), (6, 6, 9, 'a') v(id, src, dst, memo)");
+        since = session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1, 90), (2, 10), (3, 10) v(id, risk)")
+                .first()
+                .getAs("version");
+    }
+
+    @Test
+    void aReloadRepeatsNoRing() {
+        session.sql("CREATE OR REPLACE TABLE pay AS FROM pay");
+        assertEquals("", news(RINGS));
+        session.sql("INSERT OVERWRITE pay (FROM pay) UNION ALL VALUES (7, 6, 4, 'a')");
+        assertEquals("[4]", news(RINGS));
+        assertEquals("[1]", news("SELECT count(*) FROM pay"));
+    }
+
+    @Test
+    void aReloadedTableIsComparedByTheColumnsThatTheQueryShows() {
+        session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1L, 95, 'x'), (2L, 85, 'y') v(id, risk, city)");
+        session.sql("INSERT INTO pay VALUES (7, 1, 5, 'a')");
+        assertEquals("[2] [7]", news(PAYMENTS));
+        assertEquals("[1,x] [2,y]", news("SELECT id, city FROM party"));
+    }
+
+    @Test
+    void aRingThatAnUpdateClosesIsNew() {
+        session.sql("UPDATE pay AS p SET p.DST = 4 WHERE id = 6");
+        assertEquals("[4]", news(RINGS));
+        assertEquals("[4]", news("SELECT first_id FROM (SELECT id AS first_id FROM (%s))".formatted(RINGS)));
+        session.sql("CALL compact('pay')");
+        session.sql("INSERT INTO pay VALUES (7, 3, 1, 'a')");
+        assertEquals("[1] [4]", news(RINGS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE party SET risk = risk + IF(id = 3, 0, 75)",
+                "MERGE INTO party USING (VALUES (1, 99), (2, 85) v(id, risk)) s ON s.id = party.id WHEN MATCHED THEN UPDATE SET *",
+                "MERGE INTO party USING (FROM range(1, 2)) s ON s.id = party.id WHEN NOT MATCHED BY SOURCE AND party.id = 2 THEN UPDATE SET risk = 85"
+            })
+    void onlyThePartyThatHasBecomeRiskyIsNew(String change) {
+        session.sql(change);
+        assertEquals("[2]", news(PAYMENTS));
+        assertEquals("[2,1]", news("SELECT src, count(*) " + RISKY + " GROUP BY src"));
+        assertEquals("[2]", news("SELECT id FROM pay WHERE src IN (SELECT id FROM party WHERE risk > 80)"));
+        assertEquals("[2]", news("SELECT id FROM pay WHERE src NOT IN (SELECT id FROM party WHERE risk < 80)"));
+        assertEquals(
+                "[2]",
+                news("SELECT pay.id FROM pay LEFT JOIN party ON src = party.id AND risk < 80 WHERE risk IS NULL"));
+    }
+
+    @Test
+    void aDeletedTupleDoesNotCancelAnAppendedOne() {
+        session.sql("UPDATE pay SET dst = 8 WHERE id = 6");
+        session.sql("DELETE FROM pay WHERE id = 1");
+        session.sql("INSERT INTO pay VALUES (7, 1, 2, 'a')");
+        assertEquals("[1] [6]", news("SELECT src FROM pay WHERE dst IN (2, 8)"));
+    }
+
+    @Test
+    void anUpdateOfAColumnThatIsOnlyShownMakesNoTupleNew() {
+        session.sql("UPDATE pay SET memo = 'b'");
+        session.sql("INSERT INTO pay VALUES (7, 1, 5, 'c')");
+        session.sql("CALL expire(keep => 1)");
+        assertEquals("[7,c]", news("SELECT pay.id, memo " + RISKY));
+    }
+
+    @Test
+    void valuesOfEveryTypeAreCompared() {
+        session.sql("CREATE OR REPLACE TABLE party AS FROM party UNION ALL VALUES (4, 90), (4, 90)");
+        String values = "map(id, risk), parse_json(string(id)), collate(IF(id = 1, 'a', 'A'), 'UTF8_LCASE')";
+        assertEquals("[Map(4 -> 90),4,A] [Map(4 -> 90),4,A]", news("SELECT %s FROM party".formatted(values)));
+    }
+
+    @Test
+    void viewsAndStatementsCompareToo() {
+        session.sql("CREATE OR REPLACE VIEW risky AS " + PAYMENTS);
+        session.sql("UPDATE party SET risk = 85 WHERE id = 2");
+        assertEquals("[2]", news("FROM risky"));
+        session.sql("INSERT INTO party SELECT id + 10, 0 FROM since(TABLE(risky), %d)".formatted(since));
+        assertEquals("[12]", rows(session.sql("SELECT id FROM party WHERE id > 10")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE party SET risk = 85", "CREATE OR REPLACE TABLE party AS FROM party"})
+    void aDataFrameThatWasBuiltBeforeTheChangeIsRefused(String change) {
+        Dataset<Row> builtBefore = session.sql("SINCE VERSION %d %s".formatted(since, PAYMENTS));
+        session.sql(change);
+        assertEquals(
+                ErrorCode.TABLE_CHANGED,
+                CodedFailure.of(assertThrows(Exception.class, () -> rows(builtBefore)))
+                        .code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"UPDATE party SET risk = 85", "CREATE OR REPLACE TABLE party AS FROM VALUES (1, 90) v(id, risk)"
+            })
+    void soIsAComparisonWithAnExpiredVersion(String change) {
+        session.sql(change);
+        session.sql("CALL expire(keep => 1)");
+        var failure = CodedFailure.of(assertThrows(Exception.class, () -> news(PAYMENTS)));
+        assertEquals(ErrorCode.UNKNOWN_VERSION, failure.code());
+        assertTrue(failure.message().contains("party was replaced or updated"), failure::message);
+    }
+
+    private String news(String query) {
+        return rows(session.sql("SINCE VERSION %d %s".formatted(since, query)));
+    }
+
+    private static String rows(Dataset<Row> query) {
+        return query.collectAsList().stream().map(Row::toString).sorted().collect(Collectors.joining(" "));
+    }
+}

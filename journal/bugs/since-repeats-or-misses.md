@@ -1,0 +1,13 @@
+# `since` repeated old rings after a reload, and missed those that an update made
+
+**Found by.** A review of the limits in our documents.
+
+**How it showed.** After `load accounts=...`, every old ring with an account came again, with a warning. After `UPDATE accounts SET risk = 90`, a hunt for `risk > 80` reported nothing for that account's old transfers, on that night or any other.
+
+**Cause.** A tuple was new only if one of its rows had a later `_version`. A reload gives every row one, and an update gives none.
+
+**Fix.** [Such tables are compared with version V](../decisions/since.md#updates-and-reloads). A snapshot records the last version that assigned to each column, so a query that tests no such column runs as before.
+
+**Test.** `SinceChangedTablesTest`, and the histories with updates in `SinceFuzzTest`. The latter also found that a projection which changes nothing passed for a second use of the step below it, so that a night's stage read itself.
+
+**Cost.** Two whole queries beside the usual branches, one of them over the older snapshot, which the layout may lack. That was not timed. If V has expired the query fails, where it used to repeat or miss alerts.
