@@ -174,6 +174,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [EXPLAIN carried out the statement that it was to explain](explain-carries-out-statement.md)
 - [`explain` left out the blocks that run as probes](explain-omits-probed-blocks.md)
 - [On a site's own Spark, EXPLAIN carried out an EXECUTE IMMEDIATE](explain-runs-execute-immediate.md)
+- [A back-test that failed stopped a later night's readers](failed-back-test-stops-readers.md)
 - [A failed overwrite of a static partition lost its previous rows](failed-overwrite-loses-partition.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](failed-pass-fetches-again.md)
 - [An append that failed in an outage was saved](failed-write-is-saved.md)
@@ -215,6 +216,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Groups with equal keys shared one result of a subquery](grouped-key-shares-subquery.md)
 - [A grouping key was rounded by another key's cast](grouping-key-takes-anothers-cast.md)
 - [A night computed a column for groups that an outer join drops](groups-of-survivors-computed-early.md)
+- [A stored function's argument was checked in rows that skip the call](guarded-argument-is-checked.md)
 - [A guarded division was computed ahead of its guard](guarded-value-computed-ahead.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](half-a-character-stops-a-gateway.md)
 - [Half a line of the audit log spoilt the next](half-an-audit-line.md)
@@ -275,6 +277,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An analyst's local rows could read or crash a gateway's memory](local-rows-read-memory.md)
 - [Spark rounds or loses long decimals as it negates or casts them](long-decimals-rounded.md)
 - [A long error reset a stock client's stream](long-error-looks-like-lost-gateway.md)
+- [A long sliding frame of doubles was neither exact nor rounded as in Spark](long-frame-of-doubles.md)
 - [A long `show` ran the gateway out of memory](long-show-crashes-gateway.md)
 - [A status request of more than 4 KiB got no answer](long-status-request-dropped.md)
 - [A long view could not be read back, and stopped backups and expiry](long-view-is-lost.md)
@@ -338,6 +341,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [On Java 20 or later, one endless plan ended every planning limit](no-thread-stop-after-java-19.md)
 - [Without ANSI mode, NULL IN an empty list was sometimes NULL](null-in-empty-list.md)
 - [A NULL index read an array's last element](null-index-reads-last-element.md)
+- [Numerals were ordered as text, and an account beside a DOUBLE became its neighbour](numerals-ordered-as-text.md)
 - [An old backup that was restored under a running process gained no checksums](old-backup-never-sealed.md)
 - [A flipped bit in the statistics of a file without checksums lost rows](old-statistics-skip-rows.md)
 - [Beside a standing layout, an older version showed the latest appends](older-version-gets-latest-appends.md)
@@ -502,6 +506,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [since refused a DataFrame over a replaced view](since-over-replaced-view.md)
 - [`--since` refused a stored function whose body it allows](since-refuses-stored-function.md)
 - [`--since` repeated an old ring when a second of its accounts was listed](since-repeats-listed-ring.md)
+- [`since` repeated old rings after a reload, and missed those that an update made](since-repeats-or-misses.md)
 - [A machine that was suspected and then lost could fail a single cell's query](single-cell-exhausted.md)
 - [A full join had a single cell fetch its input twice](single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](sketches-pass-the-result-limit.md)
@@ -549,6 +554,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The third loss of a layout's member failed a query](third-loss-of-a-layout.md)
 - [A third worker took the coordinators out of the storage without draining them](third-worker-retires-datanodes.md)
 - [Spark's pools of threads deadlocked a driver](thread-pools-deadlock.md)
+- [A `CHECK`, a table function's subquery and `_metadata` of a result failed](three-needless-errors.md)
 - [A filter on `to_timestamp` or `to_date` lost rows where the clocks change](time-function-compared-uncast.md)
 - [A condition with a subnormal factor filtered rows that it passes](tiny-factor-becomes-a-range.md)
 - [A secure cluster could not copy large blocks again](tls-drops-end-of-copy.md)

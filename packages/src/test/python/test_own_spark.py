@@ -206,6 +206,18 @@ def test_the_command_and_the_reports_work_on_the_sites_connect_server(installed,
     assert kinds_of_pins(tmp_path / "out") == ["Iceberg UUID", "Iceberg table"]
 
 
+@pytest.mark.parametrize("mode", ["copy-on-write", "merge-on-read"])
+def test_a_merge_keeps_a_matched_row_once(spark, mode):
+    spark.sql(
+        f"CREATE OR REPLACE TABLE db.kept USING iceberg TBLPROPERTIES ('write.merge.mode' = '{mode}') AS FROM range(10)"
+    )
+    spark.sql(
+        "MERGE INTO db.kept t USING (SELECT id % 8 AS id FROM range(80)) s ON t.id = s.id"
+        " WHEN NOT MATCHED BY SOURCE THEN DELETE"
+    )
+    assert rows(spark.table("db.kept")) == [(id,) for id in range(8)]
+
+
 def test_a_night_over_parquet_needs_no_jar_of_iceberg(installed, tmp_path):
     script = """
         import hypercube, pyspark.sql
