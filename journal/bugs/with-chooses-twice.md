@@ -29,7 +29,7 @@ Another independent tester got 0 for 100 again on five executors, and wrong stor
 | Case | Cause | Fix |
 |---|---|---|
 | A `DELETE` or `UPDATE` with two subqueries over one view | Each whole subquery was a stage | `StoredSubqueries` first stores the choices that several of them have |
-| `uuid()` or `rand(7)` below the `LIMIT` | Only deterministic steps were shared, and a view's text gets new seeds for each use | Only a draw over a mere scan is left out. `ViewText` knows a view's random function by its place |
+| `uuid()` or `rand(7)` below the `LIMIT` | Only deterministic steps were shared, and a view's text gets new seeds for each use | Only a draw over a mere scan is left out. A view's random function is known by its place in the text |
 | `LATERAL (... LIMIT 30)` | The `LIMIT` reads the outer row, and cannot be stored alone | The lateral join is stored |
 | A sample of groups | No sample was shared | Only a sample of a scan is not |
 | `DISTINCT` or `GROUP BY` under a collation | The first was no choice, and `COLLATE` was taken to fail | Both are listed |

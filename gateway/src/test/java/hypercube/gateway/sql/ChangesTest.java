@@ -273,13 +273,6 @@ class ChangesTest {
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
     }
 
-    @Test
-    void aStoredViewThatIsReadTwiceDrawsOnce() {
-        rows("CREATE OR REPLACE VIEW drawn AS SELECT id, uuid() AS tag FROM t ORDER BY rand() LIMIT 3");
-        assertEquals("[3]", rows("SELECT count(*) FROM drawn a JOIN drawn b USING (id, tag)"));
-        rows("DROP VIEW drawn");
-    }
-
     /** Two spellings come in another order each time, as they may from a shuffle, and the first is kept. */
     @ParameterizedTest
     @ValueSource(

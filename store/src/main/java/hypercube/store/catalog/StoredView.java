@@ -2,7 +2,6 @@ package hypercube.store.catalog;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
-import hypercube.spark.logical.ViewText;
 import hypercube.store.TableName;
 import hypercube.store.table.TableTraits;
 import java.util.ArrayDeque;
@@ -82,7 +81,7 @@ record StoredView(String name, Map<String, String> properties, StructType schema
     static LogicalPlan analyse(TableName name, String query) {
         try {
             LogicalPlan parsed =
-                    ViewText.parse(SparkSession.active().sessionState().sqlParser(), name.toString(), query);
+                    SparkSession.active().sessionState().sqlParser().parseQuery(query);
             return analyse(TableTraits.Kind.VIEW, name, query, parsed);
         } catch (ParseException malformed) {
             throw ExceptionUtils.asRuntimeException(malformed);

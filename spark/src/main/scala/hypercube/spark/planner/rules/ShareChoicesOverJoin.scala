@@ -8,8 +8,7 @@ import hypercube.spark.logical.{
   PlanEquivalence,
   ReadersGuards,
   Repeatability,
-  TableSnapshot,
-  ViewText
+  TableSnapshot
 }
 import hypercube.spark.planner.rules.PlanInputs.mapBelow
 import hypercube.spark.runtime.HypercubeSettings
@@ -204,12 +203,24 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     val ids = step.collectWithSubqueries { case cte: CTERelationDef => cte.id }.distinct.sorted
     PlanEquivalence.key(
       MarkCopiedSubplans
-        .normalised(withNewColumnsForRollups(ViewText.withSeedsByPlace(step)))
+        .normalised(withNewColumnsForRollups(withSeedsByPlace(step)))
         .transformUpWithSubqueries {
           case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
           case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
         })
   }
+
+  /** Spark analyses the text of one of its views anew for each use, which gives its random functions other seeds. */
+  private def withSeedsByPlace(step: LogicalPlan): LogicalPlan =
+    if (step.deterministic) step
+    else
+      step.transformUpWithSubqueries { case part =>
+        part.transformExpressionsUp {
+          case draw: ExpressionWithRandomSeed if draw.origin.objectType.contains("VIEW") =>
+            val view = draw.origin.objectName.hashCode.toLong
+            draw.withNewSeed((view << Integer.SIZE) + draw.origin.startIndex.getOrElse(0))
+        }
+      }
 
   /**
    * In the first use of a ROLLUP its columns have the ids of its input's, and in the others they do not. So only in the
