@@ -11,4 +11,4 @@ Going back to Spark's order where values cancel would have given its 93, and qua
 
 **Test.** `VectorPipelinesTest.aLongSlidingFrameOfDoublesIsRoundedOnce`.
 
-**Cost.** COSTFRAME
+**Cost.** A few additions of long integers for each row, in place of about 32 of doubles.
