@@ -59,7 +59,7 @@ public final class DecodedSizes {
     }
 
     /** A word for each value or element, and the bytes of the strings. */
-    private static long bytesOf(ColumnChunkMetaData chunk) {
+    static long bytesOf(ColumnChunkMetaData chunk) {
         var statistics = chunk.getSizeStatistics();
         long strings = statistics == null
                 ? chunk.getTotalUncompressedSize()

@@ -14,13 +14,11 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
-import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetPartitionReaderFactory;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
-import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -61,14 +59,13 @@ public final class ParquetReaderFactories {
         SQLConf tuning = spark.sessionState().conf();
         var key = new Key(spark.sparkContext().applicationId(), isOnHdfs, stored, read);
         var strict = scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT));
-        return new DamageReportingReaders(new ParquetPartitionReaderFactory(
+        return new DamageReportingReaders(new BatchSizingReaders(
                 tuning,
                 BROADCASTS.asMap().computeIfAbsent(key, absent -> broadcast(spark.sparkContext(), key)),
                 stored,
                 read,
                 constants,
                 hints,
-                Option.empty(),
                 new ParquetOptions(strict, tuning)));
     }
 
