@@ -58,8 +58,7 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
       isAMapStage: Boolean): Seq[(String, Int)] = {
     // Nothing reads a shuffle before it has all its outputs, and its checksums tell if one is replaced after that.
     val mayChange = job.shuffles.filterNot(job.writesWithChecksums).exists(MapOutputs.mayChange)
-    val mayFetch = !mayChange && (isAMapStage || !job.properties.containsKey(WideJobs.UnboundedProperty))
-    val finishedShuffles = job.shuffles.filter(mayFetch && MapOutputs.areComplete(_)).map(_.shuffleId)
+    val finishedShuffles = job.shuffles.filter(!mayChange && MapOutputs.areComplete(_)).map(_.shuffleId)
     val placement = new LanePlacement(runtime.executorMemory.keySet, finishedShuffles.toSet)
     val placed = partitions.indices.flatMap(result => placement.executorOf(rdd, partitions(result)).map(_ -> result))
     // A grid's tasks know each other by their stage, so a map stage leaves Spark only constants, such as a ROLLUP's empty total.
@@ -95,7 +94,6 @@ private[spark] final class WideJobs(runtime: DriverRuntime) {
 
 object WideJobs {
   private val Property: String = "hypercube.mayRunInLanes"
-  private val UnboundedProperty: String = "hypercube.mayOutgrowLanes"
 
   /** A job with fewer costs Spark's scheduler next to nothing. */
   private val FewestPartitions: Int = 3
@@ -109,13 +107,6 @@ object WideJobs {
   /** The same, where lanes may send the driver only so many bytes of results in all. */
   def allowingUpTo[T](context: SparkContext, resultBytes: Long)(submit: => T): T =
     withProperty(context, Property, resultBytes.toString)(submit)
-
-  /**
-   * For a job whose results may well pass that limit. Its lanes read no shuffle, since a partition whose result is dropped
-   * would be fetched a second time without any fault.
-   */
-  def withUnboundedResults[T](context: SparkContext)(submit: => T): T =
-    withProperty(context, UnboundedProperty, "true")(submit)
 
   /** @param isSingleUse whether its query's plans are discarded afterwards. Other queries' shuffles are left to Spark */
   private[runtime] def isAllowed(job: SparkJob, isSingleUse: Boolean): Boolean =
