@@ -99,8 +99,13 @@ object PlanningLimit {
       raw".*\$$\$$Lambda.*").r
 
   private val Planning = (raw"org\.apache\.spark\.(unsafe\.types|sql\.types|sql\.catalyst\.(expressions(?!\.codegen)|" +
-    raw"trees|plans|planning|optimizer|analysis|parser|util))\..*|hypercube\.spark\.(recognise|rules)\..*|" +
+    raw"trees|plans|planning|optimizer|analysis|parser|util))\..*|hypercube\.spark\.(logical|planner\.rules)\..*|" +
     raw"hypercube\.spark\.limits\.ValueSizes.*|org\.antlr\.v4\.runtime\..*").r
+
+  /** These also write files and run jobs, so they count only where Spark's trees or rules have called them. */
+  private val Features = raw"hypercube\.spark\.(fixes|functions|limits|rings|since|sweep)\..*".r
+
+  private val RuleExecutor = raw"org\.apache\.spark\.sql\.catalyst\.rules\..*".r
 
   /** A class whose initialiser fails is lost until the process ends, and all parsers share the states that one adds. */
   private val Unstoppable = Set("<clinit>", "addDFAState", "addDFAEdge", "setPrecedenceStartState")
@@ -146,7 +151,10 @@ object PlanningLimit {
 
   private def mayBeStopped(thread: Thread): Boolean = {
     val frames = thread.getStackTrace
-    frames.iterator.map(_.getClassName).find(!Library.matches(_)).exists(Planning.matches) &&
+    val callers = frames.to(LazyList).map(_.getClassName).filterNot(Library.matches)
+    val isInAFeaturesRule = callers.headOption.exists(Features.matches) &&
+      callers.find(!Features.matches(_)).exists(caller => Planning.matches(caller) || RuleExecutor.matches(caller))
+    (callers.headOption.exists(Planning.matches) || isInAFeaturesRule) &&
     !frames.exists(frame => Unstoppable(frame.getMethodName))
   }
 }
