@@ -7,6 +7,6 @@
 **Cause.** Spark's parser makes a balanced tree of the alternatives. `AlternativeSeeks` split it, and joined the parts again into a chain as deep as the list was long.
 
 **Fix.** It builds a balanced tree, and so does `ScreensByKey`, the one other place that joins a query's alternatives again. That second change has no test of its own.
-Long lists of `AND` and long sums are still chained in several places, and were not looked at.
+Long lists of `AND` and long sums [needed another fix](long-chains-overflow-stack.md).
 
 **Test.** `AlternativeSeeksTest`.

@@ -122,6 +122,11 @@ public record CodedFailure(ErrorCode code, String message) {
         if (isFullHeap(cause)) {
             return found(ErrorCode.OUT_OF_MEMORY, "The query needs more memory than there is: " + firstLine(cause));
         }
+        if (cause instanceof StackOverflowError) {
+            return found(
+                    ErrorCode.BAD_SQL,
+                    "The query is nested too deeply (StackOverflowError). Shorten its longest chain of terms or steps, or the text that a regular expression repeats over.");
+        }
         if (StorageOutage.isReportedBy(cause)) {
             return found(
                     ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer, or have room: " + firstLine(cause));

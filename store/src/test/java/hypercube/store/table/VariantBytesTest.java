@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayUtils;
@@ -63,18 +62,15 @@ class VariantBytesTest {
         assertFalse(VariantBytes.areWellFormed(large));
     }
 
-    /** Spark recurses, and whether that fits a default stack depends on what the JVM has compiled by then. */
     @Test
-    void sparkCanReadTheDeepestValueThatPassesOnALargeStack() throws Exception {
+    void sparkCanReadTheDeepestValueThatPasses() throws IOException {
         VariantVal deepest = parsed("7");
         for (int level = 0; level < VariantBytes.MOST_LEVELS; level++) {
             deepest = inAnArray(deepest);
         }
         assertTrue(VariantBytes.areWellFormed(deepest));
-        VariantVal value = deepest;
-        var json = new FutureTask<>(() -> value.toJson(ZoneOffset.UTC));
-        new Thread(null, json, "large-stack", 64L << 20).start();
-        assertEquals(2 * VariantBytes.MOST_LEVELS + 1, json.get().length());
+        assertEquals(
+                2 * VariantBytes.MOST_LEVELS + 1, deepest.toJson(ZoneOffset.UTC).length());
         assertFalse(VariantBytes.areWellFormed(inAnArray(deepest)));
     }
 
