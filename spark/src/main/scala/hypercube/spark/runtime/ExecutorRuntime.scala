@@ -30,7 +30,8 @@ import org.apache.spark.sql.hypercube.{
   HeldTasks,
   RpcEndpoints,
   ShuffleFiles,
-  SparkSchedulerState
+  SparkSchedulerState,
+  TaskResources
 }
 import org.apache.spark.storage.hypercube.UnlistedBlocks
 
@@ -52,10 +53,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[spark] val waitingThreads =
     ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
 
-  private val managed = new MemoryBudget {
-    override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
-    override def release(bytes: Long): Unit = storage.release(bytes)
-  }
+  private val managed = TaskResources.storageMemory(env)
 
   /** Cells and layouts take storage memory, since tasks share it. Together they leave some for sorts and aggregates. */
   private val shared = new SharedBudget(managed.capped(ExecutorRuntime.storedBytes(ExecutorStorage.poolBytes(env))))

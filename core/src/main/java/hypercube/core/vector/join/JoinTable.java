@@ -29,6 +29,7 @@ public final class JoinTable implements AutoCloseable {
     private final RowBuffer rows;
     private List<JoinIndex> indexes;
     private int size;
+    private long bytes;
     private int[] orderedRows;
     private int[] placeOfRow;
 
@@ -53,7 +54,7 @@ public final class JoinTable implements AutoCloseable {
             long indexBytes = index.keys().bytesAfter(RowBatch.MOST_ROWS) + bytesPerRow * size;
             long alternativeBytes =
                     join.alternatives().size() * (rows.bytes() + (SLOT_BYTES_PER_ROW + bytesPerRow) * size);
-            long bytes = rows.bytes() + indexBytes + alternativeBytes + sortBytes;
+            bytes = rows.bytes() + indexBytes + alternativeBytes + sortBytes;
             boolean fits = bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes);
             if (!fits || rows.isFull() || index.keys().isFull()) {
                 return false;
@@ -80,6 +81,11 @@ public final class JoinTable implements AutoCloseable {
         if (join.kind().keepsLoneProbeRows()) {
             rows.add(nulls(join.buildKinds().size(), 1));
         }
+    }
+
+    /** About what it takes of the heap, with its indexes. */
+    public long bytes() {
+        return bytes;
     }
 
     /** Gives its memory back. */

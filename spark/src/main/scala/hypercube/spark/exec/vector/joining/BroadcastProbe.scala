@@ -1,8 +1,7 @@
 package hypercube.spark.exec.vector.joining
 
-import hypercube.core.shuffle.MemoryBudget
-import org.apache.spark.sql.hypercube.TaskResources
-import org.apache.spark.{SparkContext, TaskContext}
+import org.apache.spark.sql.hypercube.{BroadcastBlocks, TaskResources}
+import org.apache.spark.{SparkContext, SparkEnv, TaskContext}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
@@ -22,12 +21,15 @@ import org.apache.spark.sql.types.LongType
 
 /**
  * Opens a join with rows that every executor has. The first task on an executor makes a table of them for all the
- * others. If that does not fit in the task's memory, each task joins by itself, and spills.
+ * others, which lies in Spark's memory pool. If there is no room for it, each task joins by itself, and spills.
+ *
+ * @param vectorMemory the session's limit for a task's operators, if it has one
  */
 private final class BroadcastProbe(
     join: VectorJoin,
     batches: () => java.util.Iterator[RowBatch],
-    shared: Broadcast[BroadcastProbe.SharedTable])
+    shared: Broadcast[BroadcastProbe.SharedTable],
+    vectorMemory: Option[Long])
     extends ((Seq[Operator], Int, OperatorContext) => Operator)
     with Serializable {
 
@@ -39,28 +41,31 @@ private final class BroadcastProbe(
     }
   }
 
-  private def sharedTable(partition: Int, context: OperatorContext): Option[JoinTable] = shared.value.getOrMake {
-    Using.resource(new JoinTable(join.hashJoin, context.memory)) { table =>
-      val (build, condition) =
-        (join.build.projection.open(scan(context), partition, context), join.pairCondition(partition, context))
-      Option.when(table.fill(build, condition, context.checkCancelled)) {
-        table.index(condition, context.checkCancelled)
-        table
+  /**
+   * The table's limit does not depend on what Spark would grant one task. That falls as more tasks run, and a refusal would
+   * have every one of them spill all the rows.
+   */
+  private def sharedTable(partition: Int, context: OperatorContext): Option[JoinTable] = {
+    val mostBytes =
+      vectorMemory.getOrElse(context.memory.limit.max(Runtime.getRuntime.maxMemory / BroadcastProbe.TablesInAHeap))
+    shared.value.getOrMake(shared.id, mostBytes) {
+      Using.resource(new JoinTable(join.hashJoin, TaskResources.storageMemory(SparkEnv.get).capped(mostBytes))) {
+        table =>
+          val (build, condition) =
+            (join.build.projection.open(scan(context), partition, context), join.pairCondition(partition, context))
+          val fits = table.fill(build, condition, context.checkCancelled)
+          if (fits) table.index(condition, context.checkCancelled)
+          Either.cond(fits, table, table.bytes)
       }
     }
   }
 
   /**
    * Makes the table in a job of one task, so that the other cores work for other queries meanwhile, instead of each holding
-   * a task that waits. The table's limit does not depend on what Spark would grant one task. That falls as more tasks
-   * run, and a refusal would have every one of them spill all the rows.
+   * a task that waits.
    */
-  private def makeTableAhead(spark: SparkContext, mostBytes: Long): Unit =
-    spark.parallelize(Seq(0), 1).foreach { partition =>
-      val task = TaskResources.of(TaskContext.get(), None)
-      val memory = BroadcastProbe.Unreserved.capped(mostBytes)
-      sharedTable(partition, new OperatorContext(memory, task.scratchFiles, task.checkCancelled))
-    }
+  private def makeTableAhead(spark: SparkContext): Unit =
+    spark.parallelize(Seq(0), 1).foreach(sharedTable(_, TaskResources.of(TaskContext.get(), vectorMemory)))
 
   private def scan(context: OperatorContext): Operator = new ScanOperator(() => batches(), context)
 }
@@ -73,17 +78,11 @@ private object BroadcastProbe {
   /** The planner copies rows that it expects to take a hundredth of the heap at most. Indexes of alternatives take more. */
   private val TablesInAHeap = 25
 
-  private object Unreserved extends MemoryBudget {
-    override def tryReserve(bytes: Long): Boolean = true
-
-    override def release(bytes: Long): Unit = ()
-  }
-
   /** With rows that Spark broadcasts. */
   def ofRows(join: VectorJoin, build: SparkPlan): BroadcastProbe = {
     val (rows, types) = (build.executeBroadcast[Any](), build.output.map(_.dataType))
     val batches = () => Batches.fromRows(BroadcastContents.rows(rows.value, types.size), types).asJava
-    new BroadcastProbe(join, batches, sharedTable(build))
+    of(join, batches, build)
   }
 
   /** The same, with each row's number in a last column. */
@@ -95,42 +94,52 @@ private object BroadcastProbe {
       }
       Batches.fromRows(numbered, types).asJava
     }
-    new BroadcastProbe(join, batches, sharedTable(build))
+    of(join, batches, build)
   }
 
   def ofBlocks(join: VectorJoin, build: CopiedRowsExec): BroadcastProbe = {
     val (blocks, kinds) = (build.blocks, ValueKinds.ofAll(build.output.map(_.dataType)))
-    val probe =
-      new BroadcastProbe(join, () => new BatchCodec(kinds).decode(blocks.value.iterator.asJava), sharedTable(build))
+    val probe = of(join, () => new BatchCodec(kinds).decode(blocks.value.iterator.asJava), build)
     val spark = build.session.sparkContext
-    val cluster = ClusterModel.of(spark)
-    def mostBytes = HypercubeSettings.vectorMemory(build.conf).getOrElse(cluster.executorHeapBytes / TablesInAHeap)
-    if (cluster.sharesDriversProcess && blocks.value.length >= BlocksWorthAJob) probe.makeTableAhead(spark, mostBytes)
+    if (ClusterModel.of(spark).sharesDriversProcess && blocks.value.length >= BlocksWorthAJob)
+      probe.makeTableAhead(spark)
     probe
   }
 
   /** The table is dropped when the query ends, and made again if its plan is run again. */
-  private def sharedTable(build: SparkPlan): Broadcast[SharedTable] = {
-    val (context, own, lease) = (build.session.sparkContext, new SharedTable, new ScratchLease)
-    val broadcasts = DriverRuntime.of(context).broadcasts
-    val shared = broadcasts.of(own, bytes = 0)
-    lease.onRelease(if (ClusterModel.of(context).sharesDriversProcess) own.drop() else broadcasts.unpersist(shared.id))
+  private def of(join: VectorJoin, batches: () => java.util.Iterator[RowBatch], build: SparkPlan): BroadcastProbe = {
+    val (context, lease) = (build.session.sparkContext, new ScratchLease)
+    val (broadcasts, blocks) = (DriverRuntime.of(context).broadcasts, new BroadcastBlocks(SparkEnv.get))
+    val shared = broadcasts.of(new SharedTable, bytes = 0)
+    lease.onRelease {
+      if (ClusterModel.of(context).sharesDriversProcess) blocks.removeDerived(shared.id)
+      else broadcasts.unpersist(shared.id)
+    }
     QueryScopes.of(context).inQuery(_.root.hold(lease))
-    shared
+    new BroadcastProbe(join, batches, shared, HypercubeSettings.vectorMemory(build.conf))
   }
 
-  /** It is broadcast empty, so that each executor has one. The table's memory is reserved only while it is made. */
+  /** It is broadcast, so that the tasks of each executor have one at which to wait for the table. */
   final class SharedTable extends Serializable {
-    @transient @volatile private var table: Option[JoinTable] = _
+    @transient private var isTooLarge = false
 
-    def getOrMake(make: => Option[JoinTable]): Option[JoinTable] = synchronized {
-      Option(table).getOrElse {
-        val made = make
-        table = made
-        made
+    /**
+     * The table stays in the pool until the calling task ends. Spark may evict it between tasks, and it is then made again.
+     *
+     * @param make gives the table, or the bytes that it was refused
+     */
+    def getOrMake(broadcast: Long, mostBytes: Long)(make: => Either[Long, JoinTable]): Option[JoinTable] =
+      synchronized {
+        val blocks = new BroadcastBlocks(SparkEnv.get)
+        def kept = blocks.useDerived(broadcast).map(_.asInstanceOf[JoinTable])
+        if (isTooLarge) None
+        else
+          kept.orElse {
+            make.fold(
+              bytes => isTooLarge = bytes > mostBytes,
+              table => blocks.keepDerived(broadcast, table, table.bytes))
+            kept
+          }
       }
-    }
-
-    def drop(): Unit = table = null
   }
 }

@@ -5,10 +5,10 @@ import java.nio.ByteBuffer
 import scala.reflect.ClassTag
 import scala.util.Try
 
-import org.apache.spark.SparkEnv
+import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.storage.{BroadcastBlockId, StorageLevel}
-import org.apache.spark.util.KeyLock
+import org.apache.spark.util.{KeyLock, KnownSizeEstimation}
 import org.apache.spark.util.io.ChunkedByteBuffer
 
 /** One process's blocks of Spark's broadcasts. */
@@ -41,10 +41,36 @@ final class BroadcastBlocks(env: SparkEnv) {
       }
     }
 
+  /**
+   * Keeps a value that this process has made from a broadcast, if Spark's pool has room. Spark counts it, evicts it when it
+   * needs the memory and no task uses it, and removes it with the broadcast.
+   */
+  def keepDerived(id: Long, value: AnyRef, bytes: Long): Unit = env.blockManager
+    .putSingle(derivedBlock(id), new BroadcastBlocks.Sized(value, bytes), StorageLevel.MEMORY_ONLY, tellMaster = false)
+
+  /** That value, which then stays until this thread's task has ended. */
+  def useDerived(id: Long): Option[AnyRef] = env.blockManager.getLocalValues(derivedBlock(id)).map { block =>
+    TaskContext
+      .get()
+      .addTaskCompletionListener[Unit](task => env.blockManager.releaseLock(derivedBlock(id), Some(task)))
+    block.data.next().asInstanceOf[BroadcastBlocks.Sized].value
+  }
+
+  /** Waits for the tasks that use it. */
+  def removeDerived(id: Long): Unit = if (env.blockManager.memoryStore.contains(derivedBlock(id))) {
+    env.blockManager.removeBlock(derivedBlock(id), tellMaster = false)
+  }
+
   /** The driver hears only of those that were fetched. */
   def remove(id: Long): Unit = env.blockManager.removeBroadcast(id, tellMaster = true)
 
   /** On the driver. It takes a message to each executor, and does not wait. */
   def removeFromExecutors(id: Long): Unit =
     env.blockManager.master.removeBroadcast(id, removeFromMaster = false, blocking = false)
+
+  private def derivedBlock(id: Long): BroadcastBlockId = BroadcastBlockId(id, "derived")
+}
+
+private object BroadcastBlocks {
+  private final class Sized(val value: AnyRef, override val estimatedSize: Long) extends KnownSizeEstimation
 }

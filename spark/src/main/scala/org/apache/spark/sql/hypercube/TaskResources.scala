@@ -23,6 +23,15 @@ object TaskResources {
     new OperatorContext(memory, () => storage.scratchFile(), () => SparkSchedulerState.stopIfKilled(task))
   }
 
+  /** For what several tasks share. A reservation may evict cached blocks. */
+  def storageMemory(env: SparkEnv): MemoryBudget = new MemoryBudget {
+    private val storage = new ExecutorStorage(env)
+
+    override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
+
+    override def release(bytes: Long): Unit = storage.release(bytes)
+  }
+
   private final class ExecutionMemory(task: TaskContext)
       extends MemoryConsumer(task.taskMemoryManager(), MemoryMode.ON_HEAP)
       with MemoryBudget {
