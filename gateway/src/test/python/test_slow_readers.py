@@ -14,7 +14,6 @@ from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
-from known_issue import known_issue
 
 HEAP_MB, RESULT_MB = 600, 100
 
@@ -127,8 +126,8 @@ GATHERINGS = {
     "show of a grouping": lambda spark: spark.sql(WIDE % 30).distinct().show(MANY),
     "show of short rows": lambda spark: spark.range(10 * MANY).show(8 * MANY),
     "padding": lambda spark: spark.sql(ONE_LONG_CELL).show(20000, truncate=False),
-    "take": lambda spark: spark.sql(WIDE % 30).take(MANY // 3),
-    "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY // 3),
+    "take": lambda spark: spark.sql(WIDE % 30).take(MANY),
+    "tail": lambda spark: spark.sql(WIDE % 30).tail(MANY),
     "procedure": lambda spark: spark.sql("CALL show(:sql, 100000)", {"sql": WIDE % 30}).collect(),
 }
 
@@ -152,7 +151,6 @@ def test_gathering_more_rows_than_the_heap_holds_is_refused(small_gateway: Gatew
 
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize("way", ["take", "tail"])
-@known_issue("long-take-kills-executor", fails_with="it was not refused in time")
 def test_taking_more_rows_than_a_task_can_hold_is_refused(small_gateway: Gateway, way: str) -> None:
     spark = small_gateway.connect()
     spark.client.set_retry_policies([])

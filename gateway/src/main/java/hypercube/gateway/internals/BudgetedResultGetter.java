@@ -2,25 +2,20 @@ package hypercube.gateway.internals;
 
 import hypercube.core.error.CodedException;
 import hypercube.spark.limits.GatherBudget;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.lang3.function.Failable;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskKilled;
 import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.DirectTaskResult;
 import org.apache.spark.scheduler.IndirectTaskResult;
-import org.apache.spark.scheduler.JobWaiter;
 import org.apache.spark.scheduler.ResultStage;
 import org.apache.spark.scheduler.TaskResultGetter;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSet;
 import org.apache.spark.scheduler.TaskSetManager;
-import org.apache.spark.sql.connect.execution.SparkConnectPlanExecution;
 import org.apache.spark.storage.BlockId;
 import scala.Option;
 import scala.collection.immutable.List$;
@@ -31,8 +26,6 @@ import scala.reflect.ClassTag$;
  * one, so a partition that does not fit the {@link UnreadResultBudget} never enters the gateway's heap.
  */
 final class BudgetedResultGetter extends TaskResultGetter {
-    private static final Field RESULT_HANDLER = FieldUtils.getField(JobWaiter.class, "resultHandler", true);
-
     /** About what Java's serialisation adds. It must not add up over thousands of empty partitions. */
     private static final int WRAPPING_BYTES = 512;
 
@@ -110,12 +103,7 @@ final class BudgetedResultGetter extends TaskResultGetter {
                     .stageIdToStage()
                     .get(tasks.stageId())
                     .exists(stage -> stage instanceof ResultStage last
-                            && last.activeJob()
-                                    .exists(job -> job.listener() instanceof JobWaiter<?> waiter
-                                            && Failable.get(() -> RESULT_HANDLER.get(waiter))
-                                                            .getClass()
-                                                            .getNestHost()
-                                                    == SparkConnectPlanExecution.class));
+                            && last.activeJob().exists(job -> StreamedJobs.isAwaitedBy(job.listener())));
         } catch (ArrayIndexOutOfBoundsException anotherThreadGrowsTheMap) {
             // This partition then counts only when it has arrived.
             return false;

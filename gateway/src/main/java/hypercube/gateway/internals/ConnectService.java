@@ -25,6 +25,7 @@ public final class ConnectService {
 
     public static BindableService start(SparkContext spark) {
         BudgetedResultGetter.install(spark);
+        StreamedJobs.install(spark);
         SparkConnectService.start(spark);
         SparkConnectService$.MODULE$.server().shutdownNow();
         return new SparkConnectService(false);

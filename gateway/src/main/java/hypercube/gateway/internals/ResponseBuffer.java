@@ -118,6 +118,7 @@ final class ResponseBuffer extends ForwardingMap<Long, CachedStreamResponse<Exec
             if (expectedPartitions.add(partition)) {
                 arrivingBytes += bytes;
                 largestPartitionBytes = Math.max(largestPartitionBytes, bytes);
+                isRefused = isRefused || !BUDGET.admitsPartition(bytes);
             }
             return fits();
         }

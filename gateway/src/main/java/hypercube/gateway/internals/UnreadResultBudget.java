@@ -24,6 +24,11 @@ record UnreadResultBudget(long heapBytes) {
                 || fitsReserve(result, others);
     }
 
+    /** Two of a partition's copies are single arrays, and the collector cannot move the first to make a gap for the second. */
+    boolean admitsPartition(long bytes) {
+        return bytes <= heapBytes / 6;
+    }
+
     /** Small results have room that large ones cannot take, and one user gets only a quarter of it. */
     private boolean fitsReserve(Unread result, List<Unread> others) {
         long smallBytes = sum(others, this::isSmall);

@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,10 +138,58 @@ class ValueLimitsTest {
         }
     }
 
+    /** Eight such calls would be folded into a literal of 50 MB. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAShortChainFromALargeConstant(boolean isWrittenOut) {
+        String constant = isWrittenOut ? "'%s'".formatted("x".repeat(200_000)) : "repeat('x', 200000)";
+        var query = session.sql("SELECT s FROM (SELECT max(chr(id)) AS s, max(chr(id + 2)) AS z FROM range(120, 121)) "
+                + "WHERE s = %s AND %ss%s < z".formatted(constant, "hex(".repeat(8), ")".repeat(8)));
+        assertHasNoLargeLiteral(query);
+        assertEquals(0, query.count());
+    }
+
+    @Test
+    void norDoesAChainThroughTheLaterBranchesOfUnions() {
+        String rows = "SELECT s, z, s AS t FROM p";
+        for (int level = 0; level < 4; level++) {
+            rows = "SELECT s, z, z AS t FROM p UNION ALL SELECT s, z, hex(hex(hex(hex(hex(hex(t)))))) FROM (%s)"
+                    .formatted(rows);
+        }
+        assertHasNoLargeLiteral(
+                session.sql("WITH p AS (SELECT max(chr(id)) AS s, max(chr(id + 2)) AS z FROM range(120, 121)) "
+                        + "SELECT s FROM (%s) WHERE s = 'x' AND t < z".formatted(rows)));
+    }
+
+    private static void assertHasNoLargeLiteral(Dataset<Row> query) {
+        int length = query.queryExecution().optimizedPlan().toString().length();
+        assertTrue(length < 10_000_000, "The plan has %,d characters".formatted(length));
+    }
+
     @Test
     void aSmallConstantIsStillFolded() {
         var query = session.sql("SELECT upper(s) || size(sequence(1, 5000)) AS t FROM (SELECT 'x' AS s FROM range(1))");
         assertTrue(query.queryExecution().optimizedPlan().toString().contains("[X5000 AS t"));
+    }
+
+    /** Spark's own operator would make an array of two billion places in each task. */
+    @ParameterizedTest
+    @CsvSource({"1000000000, 0, 3", "1000000000, 5, 1", "150000, 7, 3"})
+    void anOrderWithALargeLimitTakesNoMoreHeapThanASort(int limit, int offset, int tasks) {
+        String top =
+                "SELECT 2 * id AS twice FROM range(0, 200000, 1, %d) LATERAL VIEW explode(array(id %% 10)) AS digit WHERE digit > 0 ORDER BY -id LIMIT %d OFFSET %d"
+                        .formatted(tasks, limit, offset);
+        var expected = LongStream.range(0, 200_000)
+                .map(id -> 199_999 - id)
+                .filter(id -> id % 10 > 0)
+                .skip(offset)
+                .limit(limit)
+                .mapToObj(id -> 2 * id)
+                .toList();
+        var query = session.sql(top);
+
+        assertEquals(expected, query.as(Encoders.LONG()).collectAsList());
+        assertEquals(expected, query.as(Encoders.LONG()).javaRDD().collect());
     }
 
     @Test

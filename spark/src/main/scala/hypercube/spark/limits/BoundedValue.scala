@@ -145,10 +145,10 @@ final case class BoundedCall(child: Expression, foldsLarge: Boolean) extends Bou
 object BoundedCall {
 
   /** A larger constant would be copied into every description of the plan, and every task. */
-  private val FoldedBytes = 1 << 20
+  private[limits] val FoldedBytes = 1 << 20
 
   /** A call that involves no more is left exactly as Spark made it. */
-  private val SmallBytes = 8 << 10
+  private[limits] val SmallBytes = 8 << 10
 
   /** Stands for a column of strings, when a call is judged by its other arguments. */
   private val AnyText = Literal("x" * 128).value

@@ -12,7 +12,7 @@ import hypercube.spark.exec.GatherFirstRowsExec
 import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder, UnsafeProjection, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
@@ -90,7 +90,7 @@ private final case class GatherExec(@transient budget: GatherBudget, child: Spar
   override protected def doExecute(): RDD[InternalRow] = child.execute()
 
   override def executeCollect(): Array[InternalRow] = child match {
-    case top: TakeOrderedAndProjectExec =>
+    case top: TakeOrderedAndProjectExec if !top.isInstanceOf[SpillingTopExec] =>
       // This runs the jobs below it, whose results are not gathered.
       top.child.execute()
       val rows = GatherBudget.marking(sparkContext, GatherExec.HeapPerByteOfRowObjects)(() => top.executeCollect())
@@ -138,27 +138,42 @@ private final case class GatherExec(@transient budget: GatherBudget, child: Spar
 
 private object GatherExec {
   private val HeapPerByteOfRowObjects = 3
-  private val PartsOfAnExecutorsHeap = 16
+  private val BytesOfARowObject = 64
 
   /** The collector gives an array of over half a region whole regions, and so up to twice the heap that was counted. */
   private val PackBytes = 64 << 10
 
-  /** Gives None for rows that would endanger the executor, which copies its reply several times. */
+  /** Gives None for rows that pass the [[ReplyBudget]]. */
   private final class PackRows(schema: StructType, count: Int, fromTheEnd: Boolean)
       extends ((TaskContext, Iterator[InternalRow]) => Option[Array[PackedRows]])
       with Serializable {
     override def apply(task: TaskContext, rows: Iterator[InternalRow]): Option[Array[PackedRows]] = {
-      var room = Runtime.getRuntime.maxMemory / PartsOfAnExecutorsHeap
-      val wanted = (if (fromTheEnd) lastOf(rows) else rows.take(count)).asJava
-      val packs = Iterator.continually(wanted).takeWhile(_.hasNext).map(PackedRows.take(_, schema, count, PackBytes))
-      val fitting = packs.tapEach(room -= _.bytes.length).takeWhile(_ => room >= 0).toArray
-      Option.when(room >= 0)(fitting)
+      val budget = new ReplyBudget(task)
+      (if (fromTheEnd) lastOf(rows, budget) else Some(rows.take(count))).flatMap(packed(_, budget))
     }
 
-    private def lastOf(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
-      val last = mutable.Queue.empty[InternalRow]
-      for (row <- rows) if (last.enqueue(row.copy()).size > count) last.dequeue()
-      last.iterator
+    private def packed(rows: Iterator[InternalRow], budget: ReplyBudget): Option[Array[PackedRows]] = {
+      var (bytes, fits) = (0L, true)
+      val packs =
+        Iterator.continually(rows.asJava).takeWhile(_.hasNext).map(PackedRows.take(_, schema, count, PackBytes))
+      val fitting = packs.takeWhile { pack =>
+        bytes += pack.bytes.length
+        fits = budget.admits(bytes)
+        fits
+      }.toArray
+      Option.when(fits)(fitting)
+    }
+
+    /** The result lets go of each row that it gives. */
+    private def lastOf(rows: Iterator[InternalRow], budget: ReplyBudget): Option[Iterator[InternalRow]] = {
+      val (last, toUnsafe) = (mutable.Queue.empty[UnsafeRow], UnsafeProjection.create(schema))
+      var bytes = 0L
+      val fits = rows.forall { row =>
+        bytes += last.enqueue(toUnsafe(row).copy()).last.getSizeInBytes + BytesOfARowObject
+        if (last.size > count) bytes -= last.dequeue().getSizeInBytes + BytesOfARowObject
+        budget.admits(bytes)
+      }
+      Option.when(fits)(Iterator.fill(last.size)(last.dequeue()))
     }
   }
 }

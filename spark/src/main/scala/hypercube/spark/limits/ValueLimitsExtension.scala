@@ -29,6 +29,7 @@ class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlannerStrategy(_ => LimitFileScans)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
     extensions.injectColumnar(_ => InterruptFileWrites)
+    extensions.injectColumnar(_ => SpillLargeTops)
   }
 }
 
@@ -104,10 +105,15 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
   /** A step makes a value about four times as large at most. A call with a forecast, as `repeat(s, 60)`, is three. */
   private val MostUnboundedSteps = 8
 
+  /** The steps are fewer where they could make a larger value than this of one of the plan's constants. */
+  private val MostUnboundedBytes: Double = 32 << 20
+
   override def apply(plan: LogicalPlan): LogicalPlan = {
     val constants = mutable.Set.empty[ExprId]
     val outputs = mutable.Map.empty[Long, Seq[Attribute]]
     val stepsByAlias = mutable.Map.empty[ExprId, Int].withDefaultValue(0)
+    lazy val unboundedSteps =
+      (math.log(MostUnboundedBytes / largestConstant(plan)) / math.log(4)).toInt.min(MostUnboundedSteps)
 
     /** The optimiser puts a constant in the place of its alias. */
     def becomesFoldable(expression: Expression): Boolean =
@@ -119,7 +125,7 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
     }
 
     def endsLongChain(expression: Expression): Boolean =
-      ownSteps(expression) > 0 && steps(expression) > MostUnboundedSteps && isFoldableButForColumns(expression)
+      ownSteps(expression) > 0 && steps(expression) > unboundedSteps && isFoldableButForColumns(expression)
 
     def bounded(expression: Expression): Expression = expression match {
       case BoundedCall(call, _) => BoundedCall(call.mapChildren(bounded), foldsLarge = false)
@@ -145,6 +151,13 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
           stepsByAlias(own.exprId) = stepsByAlias(defined.exprId)
         }
         reference
+      // The optimiser copies the steps above a union into each branch.
+      case union: Union if union.resolved =>
+        for ((own, ofBranches) <- union.output.zip(union.children.map(_.output).transpose)) {
+          if (ofBranches.exists(column => constants(column.exprId))) constants += own.exprId
+          stepsByAlias(own.exprId) = ofBranches.map(column => stepsByAlias(column.exprId)).max
+        }
+        union
       case operator =>
         val changed = operator.mapExpressions(bounded)
         constants ++= operator.expressions.collect { case alias: Alias if becomesFoldable(alias.child) => alias.exprId }
@@ -152,6 +165,22 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
         // Some functions demand an argument that is foldable.
         if (changed.resolved) changed else operator
     }
+  }
+
+  /** A ceiling on the bytes of any constant that the optimiser may fold. */
+  private def largestConstant(plan: LogicalPlan): Double = {
+    def bytesOf(expression: Expression): Double = expression match {
+      case Literal(value, dataType) => ValueSizes.of(value, dataType)
+      case variable: VariableReference => bytesOf(variable.varDef.currentValue)
+      case _ =>
+        val isFolded = expression.references.isEmpty && expression.foldable && ValueSizes.varies(expression.dataType)
+        val own =
+          if (!isFolded) 0
+          else if (expression.isInstanceOf[BoundedCall]) BoundedCall.FoldedBytes
+          else BoundedCall.SmallBytes
+        expression.children.foldLeft(own.toDouble)(_ max bytesOf(_))
+    }
+    plan.collectWithSubqueries { case operator => operator.expressions.map(bytesOf) }.flatten.foldLeft(1.0)(_ max _)
   }
 
   private def isFoldableButForColumns(expression: Expression): Boolean =
