@@ -7,7 +7,7 @@
 **Cause.** Statements were exempt, because a suspect must wait and run alone, and neither a session's `SET` nor the day's load may. The kernel's kill has the exit code of any other.
 
 **Fix.** Such a statement is marked while it runs, takes no permit, and is refused after three crashes without a success. A crash during a query's trial does not count.
-The kernel's kill stays a known issue. Reading `oom_kill` in `/proc/vmstat` was tried and removed: it counts the whole machine, so another process's death made a plain kill a crash. The gateway has no control group of its own whose counter could serve.
+The kernel's kill [was mended later](kernels-kill-escapes-quarantine.md). Reading `oom_kill` in `/proc/vmstat` was tried and removed: it counts the whole machine, so another process's death made a plain kill a crash. The gateway has no control group of its own whose counter could serve.
 
 **Test.** `QuarantineTest`, whose marked test now passes, and `CrashRecorderTest`, whose marked test kills real processes. No test has the kernel kill a gateway.
 

@@ -19,6 +19,11 @@ public final class GatewayExitCode {
 
     private GatewayExitCode() {}
 
+    /** By an operator, a supervisor or the kernel, which nothing tells apart. */
+    public static boolean isKill(int code) {
+        return code == SIGKILL;
+    }
+
     /** Describes the crash that this exit code stands for. Empty if the gateway was ended from outside. */
     public static Optional<String> crash(int code) {
         return switch (code) {

@@ -5,6 +5,8 @@ import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
 import hypercube.gateway.quarantine.SupervisorReport;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -17,18 +19,27 @@ import java.util.concurrent.TimeUnit;
  */
 final class CrashRecorder {
     private static final String OVERWHELMED = "became too busy to answer";
+    private static final String KILLS_FOR_MEMORY = "oom_kill ";
     private static final Duration LONGEST_EXIT = Duration.ofSeconds(2);
 
     private final QuarantineFolder folder;
     private final String gateway;
     private final Duration patience;
+    private final Path kernelCounters;
     /** Null once its end has been judged. */
     private Process process;
 
     private long overwhelmedUntilNanos = System.nanoTime();
     private boolean ready;
+    private long killsForMemoryAtStart;
 
     CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
+        this(folder, gateway, patience, Path.of("/proc/vmstat"));
+    }
+
+    /** @param kernelCounters Linux's figures for the whole machine's memory */
+    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience, Path kernelCounters) {
+        this.kernelCounters = kernelCounters;
         this.folder = folder;
         this.gateway = gateway;
         this.patience = patience;
@@ -43,6 +54,7 @@ final class CrashRecorder {
     synchronized void started(Process process) {
         this.process = process;
         ready = false;
+        killsForMemoryAtStart = killsForMemory();
         overwhelmedUntilNanos = System.nanoTime();
     }
 
@@ -104,16 +116,32 @@ final class CrashRecorder {
 
     private void judgeIfEnded() {
         if (process != null && !process.isAlive()) {
-            GatewayExitCode.crash(process.exitValue())
-                    .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()))
-                    .ifPresent(this::record);
+            record(process.exitValue());
             process = null;
         }
     }
 
-    private void record(String cause) {
+    /** Of any process, since the machine started. */
+    private long killsForMemory() {
         try {
-            folder.recordCrash(gateway, cause);
+            return Files.readAllLines(kernelCounters).stream()
+                    .filter(line -> line.startsWith(KILLS_FOR_MEMORY))
+                    .mapToLong(line -> Long.parseLong(line.substring(KILLS_FOR_MEMORY.length())))
+                    .sum();
+        } catch (IOException notLinux) {
+            return 0;
+        }
+    }
+
+    private void record(int exitCode) {
+        Optional<String> crash = GatewayExitCode.crash(exitCode)
+                .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()));
+        try {
+            if (crash.isPresent()) {
+                folder.recordCrash(gateway, crash.get());
+            } else if (GatewayExitCode.isKill(exitCode) && killsForMemory() > killsForMemoryAtStart) {
+                folder.recordKill(gateway);
+            }
         } catch (IOException full) {
             System.err.printf("%s could not quarantine the gateway's queries: %s%n", Instant.now(), full);
         }

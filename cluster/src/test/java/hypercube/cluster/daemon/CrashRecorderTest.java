@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.quarantine.QuarantineFolder;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,23 +16,29 @@ class CrashRecorderTest {
 
     @Test
     void aKillAccusesNoQuery() throws Exception {
-        assertFalse(isAccusedAfter(1));
+        assertFalse(isAccusedAfter(20, 0));
     }
 
-    /** The test sends the signal that the kernel would. */
     @Test
-    @KnownIssue(name = "quarantine-has-gaps", failsWith = "It is never suspected")
-    void aQueryThatGetsEveryGatewayKilledIsAccused() throws Exception {
-        assertTrue(isAccusedAfter(20), "It is never suspected");
+    void notEvenIfTheKernelOnceKilledAnotherProcess() throws Exception {
+        assertFalse(isAccusedAfter(20, 1));
     }
 
-    private boolean isAccusedAfter(int kills) throws Exception {
-        var recorder = new CrashRecorder(new QuarantineFolder(folder), "m1", Duration.ofSeconds(12));
+    /** The test sends the signal that the kernel would, and counts it as the kernel does. */
+    @Test
+    void aQueryThatGetsEveryGatewayKilledIsAccused() throws Exception {
+        assertTrue(isAccusedAfter(2, 2), "It is never suspected");
+    }
+
+    private boolean isAccusedAfter(int kills, int forMemory) throws Exception {
+        Path counters = Files.writeString(folder.resolve("vmstat"), "pgfault 9\noom_kill 7\n");
+        var recorder = new CrashRecorder(new QuarantineFolder(folder), "m1", Duration.ofSeconds(12), counters);
         for (int i = 0; i < kills; i++) {
             recorder.settlePredecessor();
             Files.createFile(Files.createDirectories(folder.resolve("running")).resolve("a1.run" + i));
             Process gateway = new ProcessBuilder("cat").start();
             recorder.started(gateway);
+            Files.writeString(counters, "pgfault %d\noom_kill %d\n".formatted(10 + i, 7 + Math.min(i + 1, forMemory)));
             // The process's own method would also close its input, at which it may exit by itself.
             gateway.toHandle().destroyForcibly();
             gateway.waitFor();

@@ -68,6 +68,9 @@ public final class Quarantine {
         public void end(boolean answered) {
             deferred.remove(this);
             mark.ifPresent(file -> file.toFile().delete());
+            if (answered) {
+                folder.forgetKills(fingerprint);
+            }
             if (isAccused && answered) {
                 folder.acquit(fingerprint);
                 supervisors.forEach(supervisor -> supervisor.acquit(fingerprint));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -14,16 +15,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The files on a gateway's machine that outlive its process. The gateway keeps a mark in {@code running} for each
- * request in flight, and after a crash its supervisor turns the marks into {@code entries}, named by fingerprint.
+ * request in flight, and after a crash its supervisor turns the marks into {@code entries}, named by fingerprint. After a
+ * kill that may be the kernel's it first counts them, in {@code kills}.
  *
  * <p>Nothing is synced, since a loss of power accuses no query.
  */
 public record QuarantineFolder(Path folder) {
     private static final String TRIAL = "trial";
     static final int CRASHES_TO_CONVICT_A_STATEMENT = 3;
+    private static final int KILLS_TO_ACCUSE = 2;
 
     /** Returns the mark, which is to be deleted when the request has ended. */
     Path markRunning(String fingerprint, boolean trial) throws IOException {
@@ -45,9 +50,33 @@ public record QuarantineFolder(Path folder) {
 
     /** Accuses whatever the gateway was running. A crash during a query's trial is that query's, and no statement's. */
     public void recordCrash(String gateway, String cause) throws IOException {
+        accuse(filesIn(running()), gateway, cause);
+    }
+
+    /**
+     * For a kill on a machine that has run out of memory. The kernel may have struck another process, so this accuses only
+     * what has met such a kill here before, and has not been answered here since.
+     */
+    public void recordKill(String gateway) throws IOException {
+        var marks = filesIn(running()).stream()
+                .collect(Collectors.groupingBy(mark -> mark.getName().split("\\.")[0]));
+        for (var request : marks.entrySet()) {
+            Path tally = Files.createDirectories(kills()).resolve(request.getKey());
+            Files.write(tally, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            if (Files.size(tally) >= KILLS_TO_ACCUSE) {
+                accuse(request.getValue(), gateway, "was killed again for want of memory");
+            }
+        }
+    }
+
+    public void forgetKills(String fingerprint) {
+        kills().resolve(fingerprint).toFile().delete();
+    }
+
+    private void accuse(List<File> marks, String gateway, String cause) throws IOException {
         boolean inTrial =
                 filesIn(running()).stream().anyMatch(mark -> mark.getName().endsWith(TRIAL));
-        for (File mark : filesIn(running())) {
+        for (File mark : marks) {
             String[] parts = mark.getName().split("\\.");
             int crashes = parts.length > 2 ? Integer.parseInt(parts[2]) + (inTrial ? 0 : 1) : 0;
             var verdict = parts[1].equals(TRIAL) || crashes >= CRASHES_TO_CONVICT_A_STATEMENT
@@ -92,7 +121,7 @@ public record QuarantineFolder(Path folder) {
     }
 
     void removeOlderThan(Duration term) {
-        filesIn(entries()).stream()
+        Stream.concat(filesIn(entries()).stream(), filesIn(kills()).stream())
                 .filter(entry -> ageOf(entry).compareTo(term) > 0)
                 .forEach(File::delete);
     }
@@ -110,6 +139,10 @@ public record QuarantineFolder(Path folder) {
 
     private Path running() {
         return folder.resolve("running");
+    }
+
+    private Path kills() {
+        return folder.resolve("kills");
     }
 
     private Path entries() {

@@ -68,6 +68,22 @@ class QuarantineTest {
     }
 
     @Test
+    void onlyAQueryThatIsKilledAgainWithoutAnAnswerIsAccused() throws Exception {
+        var files = new QuarantineFolder(folder);
+        for (int kills = 1; kills <= 3; kills++) {
+            Quarantine gateway = start();
+            gateway.enter("b2").end(true);
+            gateway.enterStatement("b2");
+            gateway.enter("a1");
+            files.recordKill("m1");
+            files.forgetRunning();
+            assertEquals(kills >= 2, files.find("a1").isPresent());
+            assertEquals(Optional.empty(), files.find("b2"));
+        }
+        assertRefused(ErrorCode.QUERY_QUARANTINED, start(), "a1");
+    }
+
+    @Test
     void aCulpritMayHaveItsKeyLookedUpUntilThatCrashesAGatewayToo() throws Exception {
         start().enterStatement("a1", true);
         crashAndRestart().enterStatement("a1", true);
