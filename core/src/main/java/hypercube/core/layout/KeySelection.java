@@ -9,16 +9,17 @@ import java.io.Serializable;
  * @param heavyKey the place of one among the layout's heavy keys, or a negative number for the constants
  */
 public record KeySelection(int heavyKey) implements Serializable {
+    public static final KeySelection HEAVY = new KeySelection(-3);
     public static final KeySelection ALL = new KeySelection(-2);
     public static final KeySelection ORDINARY = new KeySelection(-1);
 
     /** The first of their rows. */
     public int start(KeyGroups groups) {
-        return heavyKey < 0 ? 0 : groups.start(groups.ordinary() + heavyKey);
+        return equals(ALL) || equals(ORDINARY) ? 0 : groups.start(groups.ordinary() + Math.max(0, heavyKey));
     }
 
     /** One beyond the last. */
     public int end(KeyGroups groups) {
-        return groups.start(groups.ordinary() + (equals(ALL) ? groups.heavy() : heavyKey + 1));
+        return groups.start(groups.ordinary() + (equals(ALL) || equals(HEAVY) ? groups.heavy() : heavyKey + 1));
     }
 }

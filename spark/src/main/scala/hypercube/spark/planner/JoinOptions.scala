@@ -71,6 +71,10 @@ private[planner] final class JoinOptions(session: SparkSession, conf: HypercubeC
         spread,
         conf.magnify))
 
+  def withHeavyKeysApart(reduced: ReducedPlan, errors: PossibleErrors): ReducedPlan =
+    if (!mayProbe || layout.definition.spec.heavyKeys.isEmpty) reduced
+    else reduced.copy(plan = new HeavyKeySplit(cluster, costs, errors, new RowSpread, reduced.survivors)(reduced.plan))
+
   private def orderOf(block: OpenBlock): Option[ProbeOrder] =
     Option.when(ProbeOrder.isAllowedIn(session))(new ProbeOrder(block, mostPartnersIn(block)))
 

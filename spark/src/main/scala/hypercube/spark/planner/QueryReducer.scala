@@ -285,7 +285,7 @@ private[spark] final class QueryReducer(
         else options.mostGatheredRows(opened, planner.keyedScans)
       )
     val joins = options.placement(errors, new RowSpread(mostRows))
-    val reduced = ReducedPlan.of(opened, survivors, placement, joins)
+    val reduced = options.withHeavyKeysApart(ReducedPlan.of(opened, survivors, placement, joins), errors)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout. But the joins and
     // groupings below it would then have to be reduced again, each by itself.
     val blocks = opened.collect { case open: OpenBlock => open }

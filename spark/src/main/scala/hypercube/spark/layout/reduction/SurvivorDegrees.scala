@@ -56,7 +56,7 @@ private[reduction] object SurvivorDegrees {
 }
 
 /** One of the atoms of a reduction, as a scan of its survivors knows it. */
-private[spark] final class SurvivingAtom private[spark] (degrees: SurvivorDegrees, atom: Int) {
+private[spark] final class SurvivingAtom private[spark] (degrees: SurvivorDegrees, private[reduction] val atom: Int) {
 
   /** Says that its degrees will soon be asked for. */
   def announce(key: TableKey): Unit = degrees.announce(atom, key)

@@ -6,13 +6,14 @@ import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.exec.cell.CellAccount
-import hypercube.spark.layout.{KeyPlacement, ShardPartitioning}
+import hypercube.spark.layout.{KeyPlacement, LaidOutDegrees, ShardPartitioning}
 import hypercube.spark.ledger.{GatheringHandler, JoinProgress, QueryListener}
 import hypercube.spark.logical.MultiJoin
 import hypercube.spark.logical.scans.NumberedScan
 import hypercube.spark.runtime.{DriverRuntime, ExecutorCommand}
 import hypercube.spark.runtime.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition, UnknownPartitioning}
 
 /** What a reduction has left of a query's scans, and the ways for tasks to read it. Atoms are numbered as in its plan. */
@@ -108,6 +109,36 @@ private[spark] final class Survivors private[spark] (
       val possible = planner.shardsOf(atom, counts(atom).copy).toSet
       val groups = byOwner(counts(atom).rows).map(_.filter(possible)).filter(_.nonEmpty).map(ShardGroup(_))
       scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, groups), UnknownPartitioning(0))
+  }
+
+  /** For a scan that lies by a key: the most rows that one value of that key has in its whole table, if that is known. */
+  private[spark] def largestDegree(scan: SurvivorScan): Option[Long] = {
+    val key = planner.keyOf(scan.atom.atom, counts(scan.atom.atom).copy)
+    LaidOutDegrees
+      .of(SparkSession.active, scan.table)
+      .filterNot(_ => scan.table.isComputed)
+      .map(_.of(key).largest.toLong)
+  }
+
+  /**
+   * Such a scan as two, whose rows all stay where they lie: that of the ordinary keys, which are whole, and that of the heavy ones.
+   *
+   * @param mostHeavyRows a ceiling on the second's rows
+   */
+  private[spark] def apart(scan: SurvivorScan, mostHeavyRows: Long): (SurvivorScan, SurvivorScan) = {
+    def part(groups: Seq[ShardGroup], count: Long, stringBytes: Long, partitioning: Partitioning) =
+      SurvivorScan(scan.output, rdd(scan.atom.atom, SurvivorReading.InPlace, groups), count, stringBytes, partitioning)(
+        scan.table,
+        scan.atom)
+    val heavyKeys = planner.heavyKeys.length
+    val byKey = ShardPartitioning
+      .in(scan.partitioning)
+      .head
+      .copy(placement = KeyPlacement(Vector.empty, placement.partitionOfShard.map(_ - heavyKeys)))
+    val heavyGroups = byOwner(mostHeavyRows * Survivors.GroupingCost).map(ShardGroup(_, KeySelection.HEAVY))
+    val heavyBytes = (scan.stringBytes.toDouble * mostHeavyRows / scan.count.max(1)).toLong
+    part(wholeKeys.drop(heavyKeys), scan.count, scan.stringBytes, byKey) ->
+      part(heavyGroups, mostHeavyRows, heavyBytes, UnknownPartitioning(0))
   }
 
   /** The largest fraction of the shards that one executor holds. */
