@@ -55,6 +55,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A filter on a local time lost rows where the clocks change](cast-time-compared-uncast.md)
 - [A single cell joined on the wrong column of a window](cell-reads-wrong-column.md)
 - [One loss could exhaust a single cell whose second fetch was still under way](cell-started-beside-its-fetch.md)
+- [A short chain of calls from a large constant could fill a gateway](chain-from-a-large-constant.md)
 - [The command line refused `WITH ... INSERT`](change-after-with-refused.md)
 - [A DELETE or UPDATE shuffles two or three times its first estimate](change-outgrows-first-estimate.md)
 - [Two lost executors mixed two versions of a shuffle](changed-map-output-overlooked.md)
@@ -81,6 +82,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two kinds of constant escaped the bounds, and crashed a gateway](constants-escape-the-bounds.md)
 - [With `TERM=dumb`, Ctrl-C closed the shell's session](control-c-closes-dumb-shell.md)
 - [A node did not notice that the cluster file had changed the coordinators](coordinators-change-unnoticed.md)
+- [The tables of copied sides were in no account](copied-sides-in-no-account.md)
 - [A BETWEEN over the outer row made an outer join an inner one](correlated-between-loses-rows.md)
 - [A correlated FULL JOIN lost its unmatched rows](correlated-full-join.md)
 - [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](correlated-limit-judged-before-simplifying.md)
@@ -228,6 +230,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A secure cluster's HDFS sent its passwords, and all rows, in the clear](hdfs-password-in-the-clear.md)
 - [An executor died with a third of its heap free](heap-with-no-gap.md)
 - [A heap that had room could be reported as full](heap-with-room-looks-full.md)
+- [One task joined all of a heavy key in an outer, semi or anti join](heavy-key-in-outer-joins.md)
 - [`--help` gave exit code 4 only to loads and changes](help-narrows-exit-code-4.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](hidden-name-in-brackets.md)
@@ -251,6 +254,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A worker that lost a kept cell's file failed the query](kept-cell-unreadable.md)
 - [A kept DataFrame used a replaced function's old value](kept-plan-has-old-function.md)
 - [A table that a layout kept was merged a second time](kept-table-is-merged-again.md)
+- [A query whose gateway the kernel killed was never quarantined](kernels-kill-escapes-quarantine.md)
 - [The driver accepted a key for statements that it did not protect](key-does-not-protect-every-repeat.md)
 - [A join whose key read two earlier tables became a Cartesian product](key-from-two-tables.md)
 - [A killed night went on saying that it ran](killed-night-says-running.md)
@@ -275,11 +279,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A load of a Delta table's folder saved its dead files](load-saves-dead-files.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](local-rows-read-memory.md)
+- [Long conditions, long sums and deep variants overflowed the stack](long-chains-overflow-stack.md)
 - [Spark rounds or loses long decimals as it negates or casts them](long-decimals-rounded.md)
 - [A long error reset a stock client's stream](long-error-looks-like-lost-gateway.md)
 - [A long sliding frame of doubles was neither exact nor rounded as in Spark](long-frame-of-doubles.md)
 - [A long `show` ran the gateway out of memory](long-show-crashes-gateway.md)
 - [A status request of more than 4 KiB got no answer](long-status-request-dropped.md)
+- [A long `take` or `tail` killed an executor](long-take-kills-executor.md)
+- [Long texts were loaded, and then could not be read or deleted](long-values-cannot-be-read.md)
 - [A long view could not be read back, and stopped backups and expiry](long-view-is-lost.md)
 - [A long watchlist overflowed the stack](long-watchlist-overflows-stack.md)
 - [Survivors were fetched outside any budget](looked-up-rows-pass-estimate.md)
@@ -387,8 +394,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A view of a pivot had one version's columns and another's rows](pivot-view-mixes-versions.md)
 - [The audit log gave a plain query's error in the data as FAILED](plain-error-audited-as-failed.md)
 - [A plain query's refusal had the wrong code, or was audited as complete](plain-query-hides-its-refusal.md)
+- [The planning limit did not see our own rules](planning-limit-misses-our-rules.md)
 - [One analyst could keep many of a gateway's threads planning](planning-takes-no-turn.md)
 - [Five or more positional parameters got each other's values](positional-parameters-mixed-up.md)
+- [Printing 1,000 rows failed once a stage had 2,000 tasks](preview-grows-with-tasks.md)
 - [Printing altered results](printed-rows-altered.md)
 - [A command could wait for ever after its query had ended](progress-watcher-waits-for-ever.md)
 - [The guard against a deadlock of the Python tests had no effect](python-tests-deadlock.md)

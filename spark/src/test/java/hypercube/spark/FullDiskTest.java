@@ -1,12 +1,14 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -86,6 +88,22 @@ class FullDiskTest {
         while (!query.isDone()) assertEquals(List.of(), ScratchFiles.in(disk));
         var failure = assertThrows(Exception.class, query::join).getCause();
         assertTrue(failure.getMessage().startsWith("[DISK_FULL] The join needs"), failure::toString);
+    }
+
+    /** A disk that is full for a moment fails whichever other query writes to it. */
+    @Test
+    @KnownIssue(name = "spills-fill-disks", failsWith = "It has filled the disk")
+    void soIsASortThatCannotFit() {
+        var sorted =
+                "SELECT xxhash64(id) AS k, xxhash64(id, 1), xxhash64(id, 2) FROM range(0, 4000000, 1, 8) ORDER BY k";
+        var failure = assertThrows(Exception.class, () -> {
+            var spark = small.newSession();
+            try (var scope = Hypercube.scope(spark)) {
+                spark.sql(sorted).foreach((ForeachFunction<Row>) row -> {});
+            }
+        });
+        assertFalse(
+                ExceptionUtils.getStackTrace(failure).contains("No space left on device"), "It has filled the disk");
     }
 
     /** Each fits alone, and no two do together. */
