@@ -159,6 +159,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [`cluster down` failed although every process had gone](down-waits-for-a-stranger.md)
 - [A drained machine kept a damaged copy from being replaced](drained-machine-blocks-repair.md)
 - [Removing drained workers left blocks with one copy](drained-machines-count-again.md)
+- [Dynamic allocation released executors that were computing](dynamic-allocation-releases-busy-executors.md)
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](early-block-exhausted.md)
 - [A stock client's single cell could be fetched any number of times](early-planned-cell-unbounded.md)
 - [A change of the file tree could be acknowledged before it was journalled](edit-acknowledged-unjournalled.md)
@@ -265,6 +266,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Iceberg's readers misread old rows after a decimal's scale had grown](larger-scale-misread-by-iceberg.md)
 - [A healthy gateway was killed a minute after a cut had healed](late-disconnection-kills-successor.md)
 - [`toLocalIterator` and a cached RDD mixed two choices after two executors were lost](later-job-mixes-two-choices.md)
+- [One lost executor failed `CALL lay_out()`, and without its code](lay-out-fails-without-code.md)
 - [A night that was short of room lost its main table, and nothing said so](layout-drops-the-main-table.md)
 - [A lost layout was built again for a query that had been told nothing of it](layout-outside-estimate.md)
 - [Nobody replaced a frozen gateway while the leading master's supervisor was frozen](leading-master-without-supervisor.md)
@@ -402,6 +404,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A command could wait for ever after its query had ended](progress-watcher-waits-for-ever.md)
 - [The guard against a deadlock of the Python tests had no effect](python-tests-deadlock.md)
 - [Loads, statements and the kernel's kills escaped the quarantine](quarantine-has-gaps.md)
+- [A query named `night.html` stopped every backup](query-named-as-the-page-stops-backups.md)
 - [The guide's daily `expire` was refused](query-refuses-a-call.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](random-shuffle-loses-rows.md)
@@ -580,6 +583,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Over 2 GiB of strings in a cell overflowed an int](two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](two-listings-of-one-folder.md)
 - [A night took two listings of one folder for one](two-listings-one-pin.md)
+- [Two losses within seconds failed a query of our own clients](two-losses-fail-a-query.md)
 - [A night that ended released the version of another night](two-nights-share-a-pin.md)
 - [Two nights that began together at one URL read two versions](two-nights-share-one-folder.md)
 - [Two overwrites at once left an empty folder](two-overwrites-leave-nothing.md)

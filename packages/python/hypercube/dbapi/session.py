@@ -1,7 +1,8 @@
-"""One session at a gateway. It sends each statement once, and gives its whole answer or a coded error."""
+"""One session at a gateway. It gives a statement's whole answer or a coded error."""
 
 import atexit
 import contextlib
+import logging
 import re
 import threading
 import uuid
@@ -28,14 +29,43 @@ CANCEL_INTERVAL_SECONDS = 0.2
 KEY_TAG = "hypercube-key:"
 # With this one, it refuses a statement that would take effect again despite its key.
 REPEAT_TAG = "hypercube-repeat"
+# Followed by the id of a failed run, this one has a query read that run's version, and report it.
+AFTER_TAG = "hypercube-after:"
+
+LOSSES_OF_WORKERS = ("SLACK_EXHAUSTED", "WORKERS_LOST")
+MOST_RUNS_AFTER_LOSSES = 6
+
+LOG = logging.getLogger("hypercube")
 
 
 @dataclass(frozen=True)
 class Execution:
-    """One run of a statement, which another thread may cancel."""
+    """One statement with all its attempts, which another thread may cancel."""
 
     tag: str = field(default_factory=lambda: uuid.uuid4().hex)
     ended: threading.Event = field(default_factory=threading.Event)
+
+
+@dataclass
+class _Attempt:
+    """`command` and `query` are the ids of its operations: Spark carries a command out, and runs a query on request."""
+
+    key: str | None
+    number: int = 1
+    loss: Error | None = None
+    earlier_query: str | None = None
+    is_query: bool = False
+    command: str = field(default_factory=lambda: str(uuid.uuid4()))
+    query: str = field(default_factory=lambda: str(uuid.uuid4()))
+
+    def after(self, loss: Error) -> "_Attempt":
+        if self.is_query:
+            return _Attempt(self.key, self.number + 1, loss, earlier_query=self.query)
+        return _Attempt(self.key or self.command, self.number + 1, loss)
+
+    def tags(self) -> list[str]:
+        keyed = [KEY_TAG + self.key, REPEAT_TAG] if self.key else []
+        return [*keyed, AFTER_TAG + self.earlier_query] if self.earlier_query else keyed
 
 
 class Session:
@@ -51,21 +81,37 @@ class Session:
         self._client.set_retry_policies([RECONNECTION])
 
     def run(self, statement: proto.Relation, execution: Execution, key: str | None) -> Result:
+        """If workers are lost under it, a query starts again on the same version, and a change under the same key."""
+        attempt = _Attempt(key)
+        while True:
+            try:
+                return self._run_once(statement, execution, attempt)
+            except Error as error:
+                if attempt.loss and attempt.key and error.code == "BAD_OPTION":  # No key can repeat this statement.
+                    raise attempt.loss from None
+                if error.code not in LOSSES_OF_WORKERS or attempt.number == MOST_RUNS_AFTER_LOSSES:
+                    raise
+                LOG.warning("Run %d failed, and the next has a new estimate: %s", attempt.number, error)
+                attempt = attempt.after(error)
+
+    def _run_once(self, statement: proto.Relation, execution: Execution, attempt: _Attempt) -> Result:
         may_change = not statements.only_reads(statement.sql.query)
-        operation = str(uuid.uuid4())
-        tags = [execution.tag, KEY_TAG + key, REPEAT_TAG] if key else [execution.tag]
+        tags = [execution.tag, *attempt.tags()]
         for tag in tags:
             self._client.add_tag(tag)
         try:
-            answer = statement if statements.is_query(statement.sql.query) else self._command(statement, operation)
+            is_query = statements.is_query(statement.sql.query)
+            answer = statement if is_query else self._command(statement, attempt.command)
             if answer.HasField("local_relation"):
                 table = pyarrow.ipc.open_stream(answer.local_relation.data).read_all()
                 return Result(table, from_arrow_schema(table.schema, prefer_timestamp_ntz=True), is_command=True)
-            may_change = False
-            table, schema, _ = self._client.to_table(proto.Plan(root=answer), {})
+            may_change, attempt.is_query = False, True
+            request = self._client._execute_plan_request_with_metadata(attempt.query)
+            request.plan.root.CopyFrom(answer)
+            table, schema, *_ = self._client._execute_and_fetch(request, {})
             return Result(table, schema, is_command=False)
         except Exception as failure:
-            raise _error_of(failure, (key or operation) if may_change else None) from None
+            raise _error_of(failure, (attempt.key or attempt.command) if may_change else None) from None
         finally:
             for tag in tags:
                 self._client.remove_tag(tag)

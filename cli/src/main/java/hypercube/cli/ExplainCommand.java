@@ -3,7 +3,6 @@ package hypercube.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
-import hypercube.cli.client.QueryRequest;
 import hypercube.gateway.Json;
 import java.io.IOException;
 import org.apache.spark.sql.Row;
@@ -26,12 +25,11 @@ final class ExplainCommand extends ClientCommand {
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         String sql = options.asked(query.sql());
         options.applyTo(gateways);
-        Row answer = gateways.withFailover(gateway -> {
-            var run = QueryRequest.of(sql);
+        Row answer = gateways.withFailover(gateway -> gateways.withRestarts(sql, run -> {
             var procedure = analyze ? "explain_analyze" : "explain";
             return watcher.follow(gateway, run.id(), () -> gateway.call(procedure, run.arguments()))
                     .get(0);
-        });
+        }));
         console.result(Json.read(answer.getString(0), ObjectNode.class), answer.getAs("text"));
     }
 }

@@ -8,7 +8,6 @@ import hypercube.cli.client.GatewaySession;
 import hypercube.cli.client.LocalResultFolder;
 import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
-import hypercube.cli.client.QueryRequest;
 import hypercube.cli.client.ResultDestination;
 import hypercube.cli.client.StagingFolder;
 import hypercube.cli.shell.ShellInterpreter;
@@ -136,9 +135,11 @@ final class QueryCommand extends ClientCommand {
 
     private PreviewReply preview(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
-            var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();
-            var preview = watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, maxRows));
+            var preview = gateways.withRestarts(
+                    sql,
+                    run -> watcher.follow(
+                            gateway, run.id(), () -> PreviewReply.of(gateway, run.announced(), format, maxRows)));
             stopwatch.accept(preview.report());
             return preview;
         });
@@ -146,15 +147,15 @@ final class QueryCommand extends ClientCommand {
 
     /** A run whose result is written like the last one's, and then thrown away. */
     private ObjectNode runAndDiscard(String sql, FailoverSession gateways, ProgressWatcher watcher) {
-        return gateways.withFailover(gateway -> {
-            var run = QueryRequest.of(sql).announced();
+        return gateways.withFailover(gateway -> gateways.withRestarts(sql, run -> {
             var stopwatch = stopwatch();
-            var answer = watcher.follow(gateway, run.id(), () -> gateway.call("run", run.arguments()));
+            var answer = watcher.follow(
+                    gateway, run.id(), () -> gateway.call("run", run.announced().arguments()));
             gateway.call("release", Map.of("id", run.id()));
             var report = Json.read(answer.get(0).getAs("report"), ObjectNode.class);
             stopwatch.accept(report);
             return report;
-        });
+        }));
     }
 
     /**
@@ -167,15 +168,15 @@ final class QueryCommand extends ClientCommand {
         Supplier<Optional<ObjectNode>> ownResult = () -> destination
                 .report(gateways)
                 .filter(report -> ids.contains(report.path("id").asText()));
-        return gateways.withFailover(gateway -> {
+        return gateways.withFailover(gateway -> gateways.withRestarts(sql, run -> {
             var published = ids.isEmpty() ? Optional.<ObjectNode>empty() : ownResult.get();
             if (published.isPresent()) {
                 return published.get();
             }
-            var run = QueryRequest.of(sql).announced();
             ids.add(run.id());
             try {
-                return watcher.follow(gateway, run.id(), () -> destination.publish(gateway, run, stopwatch()));
+                return watcher.follow(
+                        gateway, run.id(), () -> destination.publish(gateway, run.announced(), stopwatch()));
             } catch (RuntimeException failed) {
                 if (gateway.isLost() || ids.size() == 1 && rulesOutAResult(failed)) {
                     throw failed;
@@ -186,7 +187,7 @@ final class QueryCommand extends ClientCommand {
                     throw failed;
                 }
             }
-        });
+        }));
     }
 
     /** A damaged reply does not, and nor does a folder that exists, since a repeated rename may meet its own result. */

@@ -11,6 +11,7 @@ import hypercube.gateway.BackgroundThreads;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.result.ResultParts;
 import hypercube.testing.KnownIssue;
+import hypercube.testing.WorkerLosses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,34 @@ class RemoteCommandsTest {
         }
         assertEquals(0, run("query", "FROM counter", "--format", "csv", "--out", folder.resolve("out")));
         assertEquals("n\n2\n", Files.readString(folder.resolve("out/part-00000.csv")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"here, ''", "cluster, file:"})
+    void aQueryThatLosesItsWorkersRunsAgainOnTheSameVersion(String table, String scheme) throws Exception {
+        load(table, "n\n1\n");
+        try (var link = link().before("after => ", held -> assertEquals(0, run("query", "DELETE FROM " + table)))) {
+            String sql = "SELECT n, %s AS run FROM %s".formatted(losses(table, 2), table);
+            assertEquals(0, through(link, "query", sql, "--format", "csv", "--out", scheme + folder.resolve("out")));
+        }
+        assertEquals("n,run\n1,3\n", Files.readString(folder.resolve("out/part-00000.csv")));
+        assertEquals(
+                List.of("WORKERS_LOST", "WORKERS_LOST"),
+                read("out/_report.json").get("earlier_runs").findValuesAsText("code"));
+    }
+
+    @Test
+    void soDoesAPrintedQueryAndAChangeButOnlySixTimes() throws Exception {
+        assertEquals(0, run("query", "SELECT %s FROM t".formatted(losses("printed", 5))));
+        assertEquals(1, run("query", "SELECT %s FROM t".formatted(losses("endless", 6))));
+        load("runs", "n\n0\n");
+        assertEquals(0, run("query", "INSERT INTO runs SELECT int(%s) FROM t".formatted(losses("change", 1))));
+        assertEquals(0, run("query", "FROM runs ORDER BY n", "--format", "csv", "--out", folder.resolve("out")));
+        assertEquals("n\n0\n2\n", Files.readString(folder.resolve("out/part-00000.csv")));
+    }
+
+    private static String losses(String name, int count) {
+        return "reflect('%s', 'strike', '%s', %d)".formatted(WorkerLosses.class.getName(), name, count);
     }
 
     @Test

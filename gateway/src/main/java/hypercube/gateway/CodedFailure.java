@@ -3,6 +3,7 @@ package hypercube.gateway;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.core.tile.CorruptBlockException;
+import hypercube.spark.layout.BrokenBuildingException;
 import hypercube.store.disk.StorageOutage;
 import java.util.List;
 import java.util.Objects;
@@ -90,7 +91,12 @@ public record CodedFailure(ErrorCode code, String message) {
 
     /** Whether the same request may succeed later, or at another gateway. */
     public boolean passing() {
-        return exitCode() == 3 || code == ErrorCode.SLACK_EXHAUSTED || code == ErrorCode.WORKERS_LOST;
+        return exitCode() == 3 || lostWorkers();
+    }
+
+    /** Such a run has published nothing, and is worth {@linkplain Restarts starting again}. */
+    public boolean lostWorkers() {
+        return code == ErrorCode.SLACK_EXHAUSTED || code == ErrorCode.WORKERS_LOST;
     }
 
     public CodedException exception() {
@@ -134,6 +140,7 @@ public record CodedFailure(ErrorCode code, String message) {
         if (cause instanceof FetchFailedException
                 || cause instanceof DamagedBytesException
                 || cause instanceof CorruptBlockException
+                || cause instanceof BrokenBuildingException
                 || AbortedJob.hasLostItsWorkers(cause)) {
             return found(ErrorCode.WORKERS_LOST, "Workers kept failing under the query: " + firstLine(cause));
         }

@@ -10,7 +10,6 @@ import hypercube.core.report.RetryBudgetExhaustedException;
 import hypercube.core.tile.CorruptBlockException;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.layout.BrokenBuildingException;
-import hypercube.testing.KnownIssue;
 import java.io.EOFException;
 import java.io.Externalizable;
 import java.io.FileNotFoundException;
@@ -56,7 +55,6 @@ import scala.concurrent.duration.Duration;
 class CodedFailureTest {
     /** This is what `CALL lay_out()` gets from a building that has lost a member. */
     @Test
-    @KnownIssue(name = "lay-out-fails-without-code", failsWith = "expected: <WORKERS_LOST> but was: <FAILED>")
     void aBuildingThatLostAnExecutorSaysSo() {
         var broken = new BrokenBuildingException("The layout could not be built: Executor 8 was lost", 1);
         assertEquals(ErrorCode.WORKERS_LOST, CodedFailure.of(broken).code());

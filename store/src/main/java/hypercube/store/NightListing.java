@@ -70,9 +70,12 @@ public record NightListing(List<String> files, SortedMap<String, String> texts) 
 
     /** Leaves out drafts, checksum files and the mark of the gateway that runs the night. A result appears by one rename. */
     static List<String> filesOf(StoreDisk store, String night) throws IOException {
+        return filesBelow(rawSystemOf(store), store.path(night), "");
+    }
+
+    private static FileSystem rawSystemOf(StoreDisk store) throws IOException {
         FileSystem any = LocationParser.fileSystemOf(store.root(), store.hadoop());
-        FileSystem system = any instanceof ChecksumFileSystem checked ? checked.getRawFileSystem() : any;
-        return filesBelow(system, store.path(night), "");
+        return any instanceof ChecksumFileSystem checked ? checked.getRawFileSystem() : any;
     }
 
     Stream<String> names() {
@@ -122,7 +125,11 @@ public record NightListing(List<String> files, SortedMap<String, String> texts) 
     private static NightListing of(StoreDisk store, String night) throws IOException {
         var texts = new TreeMap<String, String>();
         for (String name : REPLACED) {
-            if (store.exists(night + "/" + name)) {
+            // A query may have taken the page's name for its result's folder.
+            if (store.exists(night + "/" + name)
+                    && rawSystemOf(store)
+                            .getFileStatus(store.path(night + "/" + name))
+                            .isFile()) {
                 var packed = new ByteArrayOutputStream();
                 try (InputStream in = DiskChecksums.of(store).open(night + "/" + name);
                         OutputStream out = new GZIPOutputStream(packed)) {

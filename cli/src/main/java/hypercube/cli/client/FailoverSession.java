@@ -4,11 +4,13 @@ import hypercube.cli.terminal.ProgressLine;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.BackgroundThreads;
+import hypercube.gateway.Restarts;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -81,6 +83,16 @@ public final class FailoverSession {
                 }
             }
         }
+    }
+
+    /** Runs a query at one gateway. If workers are lost under it, it runs again there, on the same version. */
+    public <T> T withRestarts(String sql, Function<QueryRequest, T> run) {
+        var latest = new AtomicReference<QueryRequest>();
+        return Restarts.afterLosses(
+                progress::note,
+                () -> run.apply(latest.updateAndGet(earlier -> earlier == null
+                        ? QueryRequest.of(sql)
+                        : QueryRequest.of(sql).with("after", earlier.id()))));
     }
 
     /** Changes the session now, and every session that replaces it. */

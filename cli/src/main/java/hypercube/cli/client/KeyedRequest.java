@@ -1,5 +1,6 @@
 package hypercube.cli.client;
 
+import hypercube.gateway.Restarts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,13 @@ public record KeyedRequest(String key, Optional<Long> ifVersion) {
             FailoverSession gateways,
             ProgressWatcher watcher,
             Consumer<GatewaySession> prepare) {
-        return send("change", gateways, watcher, prepare, (gateway, common) -> {
-            var arguments = new HashMap<>(own);
-            arguments.putAll(common);
-            return gateway.call("hypercube." + procedure, arguments);
-        });
+        return Restarts.afterLosses(
+                gateways.progress()::note,
+                () -> send("change", gateways, watcher, prepare, (gateway, common) -> {
+                    var arguments = new HashMap<>(own);
+                    arguments.putAll(common);
+                    return gateway.call("hypercube." + procedure, arguments);
+                }));
     }
 
     /**

@@ -7,7 +7,6 @@ import hypercube.cli.client.KeyedRequest;
 import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.PublishedVersion;
-import hypercube.cli.client.QueryRequest;
 import hypercube.cli.client.SqlFile;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
@@ -270,10 +269,10 @@ public final class ShellInterpreter {
     }
 
     private void query(String sql) {
-        var preview = inSession(gateway -> {
-            var run = QueryRequest.of(sql).announced();
-            return watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, mostRows));
-        });
+        var preview = inSession(gateway -> gateways.withRestarts(
+                sql,
+                run -> watcher.follow(
+                        gateway, run.id(), () -> PreviewReply.of(gateway, run.announced(), format, mostRows))));
         emit(preview.table(), preview.table().in(format));
         progress.note(preview.summary());
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Restarts;
 import hypercube.gateway.page.ReportPage;
 import hypercube.gateway.query.TrackedQuery;
 import java.time.Instant;
@@ -128,7 +129,7 @@ final class BatchLog {
         long lost = entries.get(name).runs().stream()
                 .filter(run -> GATEWAY_LOST.equals(run.error()))
                 .count();
-        if (Math.min(lost, takeovers) >= RetryPolicy.MOST_RUNS_AFTER_LOSSES) {
+        if (Math.min(lost, takeovers) >= Restarts.MOST_RUNS) {
             throw new CodedException(
                     ErrorCode.WORKERS_LOST, "The gateway was lost under %d of its runs.".formatted(lost));
         }

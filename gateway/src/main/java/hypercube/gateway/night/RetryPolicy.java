@@ -2,6 +2,7 @@ package hypercube.gateway.night;
 
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Restarts;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -17,7 +18,6 @@ import java.util.Optional;
  */
 final class RetryPolicy {
     private static final int MOST_RUNS = 3;
-    static final int MOST_RUNS_AFTER_LOSSES = 6;
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final int MOST_DOUBLINGS = 6;
 
@@ -42,7 +42,7 @@ final class RetryPolicy {
      * that is how every run ends.
      */
     synchronized void ranFor(Duration time) {
-        if (time.compareTo(patience) > 0 && longRunsRefused < MOST_RUNS_AFTER_LOSSES) {
+        if (time.compareTo(patience) > 0 && longRunsRefused < Restarts.MOST_RUNS) {
             longRunsRefused++;
             refusedSince = null;
         }
@@ -65,9 +65,8 @@ final class RetryPolicy {
             }
         }
         long runs = failures.stream().filter(failure -> !isRefusal(failure)).count();
-        boolean worthIt = latest.passing()
-                ? runs < MOST_RUNS_AFTER_LOSSES
-                : latest.code() == ErrorCode.FAILED && runs < MOST_RUNS;
+        boolean worthIt =
+                latest.passing() ? runs < Restarts.MOST_RUNS : latest.code() == ErrorCode.FAILED && runs < MOST_RUNS;
         return halt == null && worthIt ? Optional.of(pause) : Optional.empty();
     }
 

@@ -171,7 +171,10 @@ public final class ServerContext {
     /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */
     public User caller(SparkSession session) {
         String working = Objects.toString(session.sparkContext().getLocalProperty(CALLER), "");
-        String name = session.sessionState().conf().getConfString(CALLER, working);
+        return userCalled(session.sessionState().conf().getConfString(CALLER, working));
+    }
+
+    User userCalled(String name) {
         if (users.isEmpty()) {
             return User.operator(name.matches("\\w[\\w.@-]*") ? name : System.getProperty("user.name"));
         }

@@ -11,6 +11,7 @@ import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.internals.ConnectSession;
+import hypercube.gateway.query.EarlierRun;
 import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
@@ -122,7 +123,9 @@ record AuthInterceptor(
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     String caller = accepted == null ? "" : sessionOf(accepted).user();
                     Runnable handler = super::onHalfClose;
-                    try (var scope = VersionScope.open(spark);
+                    try (var scope = EarlierRun.namedBy(accepted, serverContext)
+                                    .flatMap(earlier -> earlier.readItsVersion(spark))
+                                    .orElseGet(() -> VersionScope.open(spark));
                             var limit = RequestPlanningLimit.watch(
                                     caller, Context.current()::isCancelled, why -> refuse(call, why))) {
                         RequestToken.during(

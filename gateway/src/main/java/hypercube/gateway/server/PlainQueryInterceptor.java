@@ -3,6 +3,7 @@ package hypercube.gateway.server;
 import hypercube.core.error.CodedException;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.query.EarlierRun;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
@@ -97,6 +98,8 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         var execution = ConnectExecution.ofThisThread(session.sparkContext());
         Consumer<QueryLifecycle> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
         admit(plan, execution.id(), "query", execution.sql(), run -> {
+            EarlierRun.namedBy(execution.request(), ServerContext.current())
+                    .ifPresent(earlier -> earlier.reportIn(run.query()));
             run.query().answeredWhen(execution::isAnswered);
             run.query().tellRefusalTo(execution::fail);
             // The limit ends with the thread.

@@ -4,9 +4,11 @@ import static hypercube.gateway.access.UserRole.OPERATOR;
 import static hypercube.gateway.sql.Procedure.optional;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
+import hypercube.gateway.Restarts;
 import hypercube.gateway.query.LayoutFollower.Status;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.function.Failable;
 
 /** The procedures of the standing layout. */
 final class LayoutProcedures {
@@ -22,7 +24,11 @@ final class LayoutProcedures {
     private static ProcedureResult layOut(ProcedureCall call) {
         return call.tracked("lay_out()", run -> {
             run.admit();
-            Optional<Status> status = call.serverContext().layoutFollower().layOut(call.session(), run.query());
+            // The follower has logged each failure.
+            Optional<Status> status = Restarts.afterLosses(
+                    logged -> {},
+                    () -> Failable.get(
+                            () -> call.serverContext().layoutFollower().layOut(call.session(), run.query())));
             return ProcedureResult.row(
                     "version BIGINT, bytes BIGINT",
                     status.map(Status::version).orElse(null),

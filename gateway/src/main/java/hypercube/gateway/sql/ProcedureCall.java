@@ -4,6 +4,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.access.User;
 import hypercube.gateway.night.NamedNights;
+import hypercube.gateway.query.EarlierRun;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
@@ -87,13 +88,18 @@ record ProcedureCall(
         String id = find("id", String.class).orElseGet(() -> UUID.randomUUID().toString());
         Optional<String> analyst = find("analyst", String.class).filter(any -> user.mayDoAnything());
         String group = analyst.orElse(user.name());
+        Optional<EarlierRun> earlier = find("after", String.class)
+                .flatMap(failed -> EarlierRun.of(serverContext.queries(), user.name(), failed));
         var run = new QueryLifecycle(
                 serverContext,
                 session,
                 new QuerySubmission(id, user, group, procedure.name(), text, flag("announce"), grant.turn()));
         analyst.ifPresent(any -> run.query().markAsOfNight());
+        earlier.ifPresent(failed -> failed.reportIn(run.query()));
         ProcedureResult answer;
-        try (var limit = run.limitPlanning()) {
+        try (var limit = run.limitPlanning();
+                var version = earlier.flatMap(failed -> failed.readItsVersion(session.sparkContext()))
+                        .orElse(null)) {
             answer = work.answer(run);
         } catch (Throwable thrown) {
             throw run.fail(thrown);

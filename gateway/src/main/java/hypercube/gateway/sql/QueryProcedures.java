@@ -57,6 +57,7 @@ final class QueryProcedures {
     private static final ProcedureParameter SQL = required("sql", StringType);
     private static final ProcedureParameter ID = optional("id", StringType);
     private static final ProcedureParameter ANNOUNCE = optional("announce", BooleanType);
+    private static final ProcedureParameter AFTER = optional("after", StringType);
 
     static final List<Procedure> ALL = List.of(
             new Procedure(
@@ -75,20 +76,26 @@ final class QueryProcedures {
                     "explain",
                     "Plans a query and gives its estimate. No row moves.",
                     ANALYST,
-                    List.of(SQL, ID),
+                    List.of(SQL, ID, AFTER),
                     withQuery(QueryProcedures::explain)),
             ExplainBatchProcedure.PROCEDURE,
             new Procedure(
                     "explain_analyze",
                     "Runs a query, drops its rows, and sets what happened beside the estimate.",
                     ANALYST,
-                    List.of(SQL, ID, ANNOUNCE),
+                    List.of(SQL, ID, ANNOUNCE, AFTER),
                     withQuery(QueryProcedures::explainAnalyze)),
             new Procedure(
                     "show",
                     "Runs a query and gives its first rows. With printable, its dates, times and intervals are text.",
                     ANALYST,
-                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE, optional("printable", BooleanType)),
+                    List.of(
+                            SQL,
+                            optional("max_rows", IntegerType),
+                            ID,
+                            ANNOUNCE,
+                            optional("printable", BooleanType),
+                            AFTER),
                     withQuery(QueryProcedures::show)),
             new Procedure(
                     "draw",
@@ -100,7 +107,7 @@ final class QueryProcedures {
                     "run",
                     "Runs a query, and publishes its result as Parquet or hands it to the client.",
                     ANALYST,
-                    List.of(SQL, optional("out", StringType), ID, optional("analyst", StringType), ANNOUNCE),
+                    List.of(SQL, optional("out", StringType), ID, optional("analyst", StringType), ANNOUNCE, AFTER),
                     withQuery(
                             (call, run, query) -> call.find("out", String.class).isPresent()
                                     ? publish(call, run, query)

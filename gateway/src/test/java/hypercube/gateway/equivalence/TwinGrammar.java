@@ -163,7 +163,9 @@ final class TwinGrammar {
 
     /** DuckDB has no correlated outer join, so its form adds the rows without a partner by itself. */
     private Twin partners(Scope scope, String first, String second, Twin condition) {
-        Object[] parts = {leaf(scope), first, leaf(scope), second, Twin.of("%s.k = %s.n AND %s", second, first, condition)};
+        Object[] parts = {
+            leaf(scope), first, leaf(scope), second, Twin.of("%s.k = %s.n AND %s", second, first, condition)
+        };
         return chance(3)
                 ? Twin.of("(%s) %s JOIN (%s) %s ON %s", parts)
                 : Twin.differing("(%s) %s LEFT JOIN (%s) %s ON %s", """
@@ -206,7 +208,7 @@ final class TwinGrammar {
         String second = name("p");
         Twin whole = whole(scope, depth);
         Twin amount = amount(scope);
-        int places = chance(25) ? 2 : 3;
+        int places = chance(8) ? 2 : 3;
         return new Call(
                 "%s BIGINT, %s DECIMAL(12, %d)".formatted(first, second, places),
                 chance(3)

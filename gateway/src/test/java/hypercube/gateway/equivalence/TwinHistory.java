@@ -198,7 +198,6 @@ final class TwinHistory {
             return true;
         } catch (SQLException unsupported) {
             findings.count("DuckDB has no answer");
-System.out.println("DUCK " + unsupported.getMessage());
             return false;
         }
     }

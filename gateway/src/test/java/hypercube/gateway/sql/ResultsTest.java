@@ -600,7 +600,17 @@ class ResultsTest {
     void aBackupHasTheNightsThatHaveNotExpired(@TempDir Path folder) throws IOException {
         night("dropped", Map.of("q", "SELECT 0"));
         session.sql("CALL drop_night('dropped')");
-        night("kept", Map.of("_a b/.q", "SELECT 1", "a/.owner", "SELECT 2", ".owner-a/q", "SELECT 3"));
+        night(
+                "kept",
+                Map.of(
+                        "_a b/.q",
+                        "SELECT 1",
+                        "a/.owner",
+                        "SELECT 2",
+                        ".owner-a/q",
+                        "SELECT 3",
+                        "night.html",
+                        "SELECT 4"));
         Path night = foldersOfNights().get(1);
         session.sql("CALL backup(:out)", Map.of("out", folder + "/backup"));
         var backup = Backup.at(folder + "/backup", new Configuration());
@@ -615,6 +625,7 @@ class ResultsTest {
                 "_a b/.q/_report.json",
                 "_a b/.q/part-00000.parquet",
                 "a/.owner/_report.json",
+                "night.html/_report.json",
                 ".owner-a/q/_report.json")) {
             assertEquals(
                     -1,

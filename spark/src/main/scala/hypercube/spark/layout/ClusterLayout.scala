@@ -202,7 +202,11 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
       }
     }
     count(1)
-    () => change(count(-1))
+    val busy = runtime.busyExecutors.hold()
+    () => {
+      busy.close()
+      change(count(-1))
+    }
   }
 
   /** Frees its memory once nobody uses it. */
@@ -420,11 +424,13 @@ private[spark] final class ClusterLayout(runtime: DriverRuntime, val definition:
     val generation = new LayoutGeneration(runtime, definition, executors, roster, reductions, () => mend())
     underWay = Some(generation)
     ClusterLayout.buildingsUnderWay.incrementAndGet()
+    val busy = runtime.busyExecutors.hold()
     try {
       if (isAbandoned) throw new LayoutLostException(ClusterLayout.Abandoned)
       generation.build(predecessor, donation, saved, building, isInBackground)
       if (isSaved) generation.save()
     } finally {
+      busy.close()
       underWay = None
       ClusterLayout.buildingsUnderWay.decrementAndGet()
     }

@@ -12,13 +12,14 @@ import hypercube.spark.runtime.scope.QueryScopes
 import hypercube.spark.runtime.wide.{LaneProgress, WideJobs}
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.hypercube.{Lineage, ReadsALayout, RpcEndpoints, SparkSchedulerState}
+import org.apache.spark.sql.hypercube.{BusyExecutors, Lineage, ReadsALayout, RpcEndpoints, SparkSchedulerState}
 import org.apache.spark.storage.hypercube.UnlistedBlocks
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
   val cluster: ClusterModel = ClusterModel.of(context)
   val scheduler = new SparkSchedulerState(context)
+  val busyExecutors: BusyExecutors = new BusyExecutors(context, () => scheduler.executors)
 
   private[spark] val slowExecutors = new SlowExecutorTracker(scheduler)
 

@@ -38,7 +38,7 @@ public final class VersionScope implements AutoCloseable {
         return new VersionScope(spark, UNSETTLED);
     }
 
-    static VersionScope open(SparkContext spark, long version) {
+    public static VersionScope open(SparkContext spark, long version) {
         return new VersionScope(spark, Long.toString(version));
     }
 

@@ -50,6 +50,8 @@ private final class WideJob(
   def start(): Unit = {
     byExecutor.values.flatten.foreach(lane => open.add(lane.result))
     runtime.open(spec.id, this)
+    val busy = runtime.busyExecutors.hold()
+    job.outcome.onComplete(_ => busy.close())(WideJob.replies)
     divided.begin(() => unsettled.get > 0)
     divided.leaveToSpark(divided.partitions.indices.filterNot(open.contains))
     launch(byExecutor, isFirst = true)

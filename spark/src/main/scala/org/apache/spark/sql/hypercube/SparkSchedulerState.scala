@@ -19,8 +19,12 @@ import org.apache.spark.util.Utils
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
 final class SparkSchedulerState(context: SparkContext) {
+
+  /** Without those that dynamic allocation is releasing. */
   def executors: Set[String] = context.schedulerBackend match {
-    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet -- WithdrawnExecutors.of(context)
+    case cluster: CoarseGrainedSchedulerBackend =>
+      val listed = cluster.getExecutorIds().toSet -- WithdrawnExecutors.of(context)
+      if (context.executorAllocationManager.isDefined) listed.filter(cluster.isExecutorActive) else listed
     case _ => Set(SparkContext.DRIVER_IDENTIFIER)
   }
 
