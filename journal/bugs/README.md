@@ -233,6 +233,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A heap that had room could be reported as full](heap-with-room-looks-full.md)
 - [One task joined all of a heavy key in an outer, semi or anti join](heavy-key-in-outer-joins.md)
 - [`--help` gave exit code 4 only to loads and changes](help-narrows-exit-code-4.md)
+- [A join's hidden equality with the outer row failed a sweep](hidden-equality-fails-a-sweep.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](hidden-name-in-brackets.md)
 - [Iceberg could not read a snapshot with a BOOLEAN, a VARIANT or a VOID](iceberg-cannot-read-snapshot.md)
@@ -627,6 +628,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The store told Spark that wide tables were small](wide-tables-in-sparks-joins.md)
 - [A WITH over the store's tables chose other rows for each reader](with-chooses-twice.md)
 - [A subquery that read the outer row through a WITH failed in its tasks](with-hides-distant-correlation.md)
+- [A gateway that woke after a takeover undid calls that its successor had confirmed](woken-gateway-undoes-confirmed-calls.md)
 - [A written cast was taken for an implicit one](written-cast-taken-for-implicit.md)
 - [A sound file with a wrong `.crc` was refused in a read-only store](wrong-crc-in-read-only-store.md)
 - [A wrong cluster file made a coordinator of a machine without data](wrong-file-promotes-worker.md)

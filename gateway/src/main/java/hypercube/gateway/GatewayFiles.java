@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.conf.Configuration;
@@ -138,34 +140,41 @@ public final class GatewayFiles {
 
     /** Readers see the old text or the new one, whole. */
     public static void replace(Path file, String text) throws IOException {
-        if (LocationParser.isObjectStore(file)) {
-            put(file, text.getBytes(StandardCharsets.UTF_8), true);
-            return;
-        }
-        var draft = new Path(file.getParent(), "." + UUID.randomUUID());
-        write(draft, text.getBytes(StandardCharsets.UTF_8));
-        VerifiedRename.rename(of(file), draft, file, Rename.OVERWRITE);
-        syncFolders(file.getParent());
+        publish(
+                file,
+                text,
+                true,
+                (draft, target) -> VerifiedRename.rename(of(target), draft, target, Rename.OVERWRITE));
     }
 
     /** Of several callers at once, one writes the file, and it appears whole. */
     public static void createIfAbsent(Path file, String text) throws IOException {
+        publish(file, text, false, (draft, target) -> {
+            try {
+                if (of(target) instanceof PlainLocalFileSystem local) {
+                    local.linkOrRename(draft, target);
+                } else {
+                    rename(draft, target);
+                }
+            } catch (FileAlreadyExistsException anotherWasFirst) {
+                // Its text stays.
+            }
+        });
+    }
+
+    private static void publish(Path file, String text, boolean replaces, IOBiConsumer<Path, Path> lastStep)
+            throws IOException {
         if (LocationParser.isObjectStore(file)) {
-            put(file, text.getBytes(StandardCharsets.UTF_8), false);
+            FencedFiles.requireNoSuccessor();
+            put(file, text.getBytes(StandardCharsets.UTF_8), replaces);
             return;
         }
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
         try {
-            if (of(file) instanceof PlainLocalFileSystem local) {
-                local.linkOrRename(draft, file);
-            } else {
-                rename(draft, file);
-            }
-        } catch (FileAlreadyExistsException anotherWasFirst) {
-            // Its text stays.
+            FencedFiles.moveIn(draft, file, lastStep);
         } finally {
-            of(file).delete(draft, false);
+            IOUtils.closeQuietly(() -> of(file).delete(draft, false));
         }
         syncFolders(file.getParent());
     }

@@ -57,6 +57,14 @@ class CorrelatedOperandsTest {
         assertEquals(2, plan.collectLeaves().size(), plan::toString);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"NOT (a.id <> u.dst)", "NOT (a.id <> u.dst OR u.amount < 5)", "(a.id = u.dst OR false)"})
+    void anInnerJoinMayHideItsEqualityWithTheOuterRow(String equality) throws SQLException {
+        assertAgreesWithDuckDb("""
+                SELECT a.id, found.id FROM accounts a,
+                LATERAL (SELECT t.id FROM transfers t JOIN transfers u ON u.src = t.dst AND %s) found""".formatted(equality));
+    }
+
     @Test
     void aRandomOperandIsStillDrawnOnce() {
         assertEquals(List.of("0"), rowsOf("""

@@ -3,6 +3,7 @@ package hypercube.gateway.access;
 import com.google.common.hash.Hashing;
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
+import hypercube.gateway.FencedFiles;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
 import hypercube.store.TableName;
@@ -175,7 +176,7 @@ public final class UserRegistry {
         StoredUser old = copy.unreadable().contains(name)
                 ? copy.byName().getOrDefault(name, new StoredUser(new User(name, UserRole.ANALYST, 0, 0), ""))
                 : existing(name);
-        GatewayFiles.delete(file(name), false);
+        FencedFiles.delete(file(name));
         deleteLimits(old);
         refresh();
         return old.user();

@@ -1,6 +1,7 @@
 package hypercube.gateway.night;
 
 import com.google.common.hash.Hashing;
+import hypercube.gateway.FencedFiles;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.Json;
 import java.io.FileNotFoundException;
@@ -33,7 +34,7 @@ record StoredNights(Path root) {
     }
 
     void remove(NightSubmission night) throws IOException {
-        GatewayFiles.delete(fileOf(night), false);
+        FencedFiles.delete(fileOf(night));
     }
 
     /**

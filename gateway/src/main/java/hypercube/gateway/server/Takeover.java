@@ -1,6 +1,7 @@
 package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import hypercube.gateway.FencedFiles;
 import hypercube.gateway.leadership.Election;
 import hypercube.gateway.sql.RequestKeys;
 import hypercube.spark.fixes.StagedWrites;
@@ -50,6 +51,7 @@ final class Takeover {
                             note.run();
                         };
                     });
+                    FencedFiles.guardBy(Optional.of(store.fence()));
                     store.beginServing();
                     isDone = true;
                 }

@@ -24,6 +24,7 @@ import hypercube.store.catalog.VersionScope;
 import hypercube.store.input.CsvOptions;
 import hypercube.store.input.FileListing;
 import hypercube.store.version.LoadVersion;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -238,7 +239,8 @@ final class StoreProcedures {
         return ProcedureResult.row("version BIGINT", version);
     }
 
-    private static ProcedureResult unpin(ProcedureCall call) {
+    private static ProcedureResult unpin(ProcedureCall call) throws IOException {
+        store(call).fence().requireNoSuccessor();
         store(call).release(pinName(call));
         call.session().conf().unset(VersionCatalog.VERSION);
         VersionScope.unsettle(call.session().sparkContext());

@@ -1,7 +1,10 @@
 package hypercube.spark.fixes
 
+import scala.annotation.tailrec
+
 import org.apache.spark.sql.catalyst.expressions.SubExprUtils.containsOuter
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.BooleanSimplification
 import org.apache.spark.sql.catalyst.optimizer.DecorrelateInnerQuery.canPullUpOverAgg
 import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -28,10 +31,17 @@ private object SimplifyCorrelations extends Rule[LogicalPlan] with PredicateHelp
 
   /** Spark takes an equality with the outer row out of an ON clause, but also leaves it there, where nothing supplies that row. */
   private def withEqualitiesAbove(join: Join): LogicalPlan = {
-    val (equalities, others) = join.condition.toSeq.flatMap(splitConjunctivePredicates).partition { part =>
+    val (equalities, others) = join.condition.map(simplified).toSeq.flatMap(splitConjunctivePredicates).partition { part =>
       containsOuter(part) && canPullUpOverAgg(part) && !SubqueryExpression.hasSubquery(part)
     }
     if (equalities.isEmpty) join else Filter(equalities.reduce(And), join.copy(condition = others.reduceOption(And)))
+  }
+
+  /** Spark does this just before, and may so find an equality, as in `NOT (a <> b)`. */
+  @tailrec
+  private def simplified(condition: Expression): Expression = {
+    val next = BooleanSimplification(Filter(condition, OneRowRelation())).expressions.head
+    if (next.fastEquals(condition)) condition else simplified(next)
   }
 
   /** Spark moves a condition on the outer row to the outer query, where a subquery within it cannot become a join any more. */

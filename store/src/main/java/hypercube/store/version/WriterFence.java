@@ -6,8 +6,11 @@ import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.hadoop.fs.Path;
 
 /**
  * Keeps a gateway from publishing once another of its group has taken over. A process that has claimed no epoch, such as
@@ -39,6 +42,11 @@ public final class WriterFence {
         this.disk = disk;
     }
 
+    /** That of the store. */
+    public Path root() {
+        return disk.root();
+    }
+
     /** The highest epoch that the group has claimed, or 0. */
     public long highestEpoch(String group) throws IOException {
         return disk.list(EPOCHS).stream()
@@ -66,6 +74,29 @@ public final class WriterFence {
         for (StoreDisk.Entry entry : disk.list(EPOCHS)) {
             if (own.outranks(entry)) {
                 disk.delete(EPOCHS + "/" + entry.name());
+            }
+        }
+    }
+
+    /**
+     * For a change that is no version. It gets a new folder, and must take effect by a rename into or out of that. A
+     * successor deletes the folder as it does a draft, and a rename makes none. Without a claim it gets no folder.
+     */
+    public void pass(IOConsumer<Optional<Path>> change) throws IOException {
+        Optional<String> folder = claim.map(own -> EPOCHS + "/" + UUID.randomUUID() + "." + own.mark());
+        if (folder.isEmpty()) {
+            change.accept(Optional.empty());
+            return;
+        }
+        disk.makeFolder(folder.get());
+        try {
+            requireNoSuccessor();
+            change.accept(folder.map(disk::path));
+        } finally {
+            try {
+                disk.delete(folder.get());
+            } catch (IOException leftToTheSuccessor) {
+                // The change's own outcome is what its caller must hear.
             }
         }
     }
