@@ -31,9 +31,10 @@ private object SimplifyCorrelations extends Rule[LogicalPlan] with PredicateHelp
 
   /** Spark takes an equality with the outer row out of an ON clause, but also leaves it there, where nothing supplies that row. */
   private def withEqualitiesAbove(join: Join): LogicalPlan = {
-    val (equalities, others) = join.condition.map(simplified).toSeq.flatMap(splitConjunctivePredicates).partition { part =>
-      containsOuter(part) && canPullUpOverAgg(part) && !SubqueryExpression.hasSubquery(part)
-    }
+    val (equalities, others) =
+      join.condition.map(simplified).toSeq.flatMap(splitConjunctivePredicates).partition { part =>
+        containsOuter(part) && canPullUpOverAgg(part) && !SubqueryExpression.hasSubquery(part)
+      }
     if (equalities.isEmpty) join else Filter(equalities.reduce(And), join.copy(condition = others.reduceOption(And)))
   }
 
