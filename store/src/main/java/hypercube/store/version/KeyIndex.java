@@ -24,10 +24,17 @@ final class KeyIndex {
     private static final long NO_KEY = 2;
     private static final Logger LOG = LoggerFactory.getLogger(KeyIndex.class);
 
-    /** No two histories share a load, so that of the last version vouches for all before it. */
-    private record Fields(String lastLoad, long[] hashes) {}
+    /**
+     * No two histories share a load, so that of the last version vouches for all before it.
+     *
+     * @param loadBefore that of the version before the first, which vouches for the previous file; null if it is not known
+     */
+    private record Fields(String loadBefore, String lastLoad, long[] hashes) {}
 
-    private record Block(long first, AtomicLongArray hashes, AtomicBoolean isSaved) {
+    /** What earlier builds saved. It spares reading a thousand manifests, and is then replaced. */
+    private record UnlinkedFields(String lastLoad, long[] hashes) {}
+
+    private record Block(long first, AtomicLongArray hashes, AtomicBoolean isSaved, Optional<String> loadBefore) {
         long last() {
             return first + VERSIONS_IN_A_FILE - 1;
         }
@@ -79,26 +86,37 @@ final class KeyIndex {
         long first = number - (number - 1) % VERSIONS_IN_A_FILE;
         Block block = blocks.get(first);
         if (block == null) {
-            block = new Block(first, new AtomicLongArray(VERSIONS_IN_A_FILE), new AtomicBoolean());
-            Optional<long[]> saved = number == block.last() ? savedHashesOf(block) : Optional.empty();
-            if (saved.isPresent()) {
-                block = new Block(first, new AtomicLongArray(saved.get()), new AtomicBoolean(true));
-            }
+            var unknown =
+                    new Block(first, new AtomicLongArray(VERSIONS_IN_A_FILE), new AtomicBoolean(), Optional.empty());
+            block = number == unknown.last() ? saved(unknown).orElse(unknown) : unknown;
             blocks.put(first, block);
         }
         return block;
     }
 
-    private Optional<long[]> savedHashesOf(Block block) throws IOException {
-        Optional<String> lastLoad = manifests.apply(block.last()).map(VersionManifest::load);
+    private Optional<Block> saved(Block block) throws IOException {
+        Optional<String> linked =
+                Optional.ofNullable(blocks.get(block.last() + 1)).flatMap(Block::loadBefore);
+        Optional<String> lastLoad = linked.isPresent() ? linked : loadOf(block.last());
         try {
-            return SealedJson.FIRST
-                    .read(disk.read(block.file()), Fields.class)
+            byte[] file = disk.read(block.file());
+            Optional<Fields> current = SealedJson.FIRST.read(file, Fields.class);
+            return current.or(() -> SealedJson.FIRST
+                            .read(file, UnlinkedFields.class)
+                            .map(old -> new Fields(null, old.lastLoad, old.hashes)))
                     .filter(fields -> lastLoad.isPresent() && lastLoad.get().equals(fields.lastLoad))
-                    .map(Fields::hashes);
+                    .map(fields -> new Block(
+                            block.first,
+                            new AtomicLongArray(fields.hashes),
+                            new AtomicBoolean(current.isPresent()),
+                            Optional.ofNullable(fields.loadBefore)));
         } catch (IOException unusable) {
             return Optional.empty();
         }
+    }
+
+    private Optional<String> loadOf(long number) throws IOException {
+        return number == 0 ? Optional.empty() : manifests.apply(number).map(VersionManifest::load);
     }
 
     private void saveIfWhole(Block block) {
@@ -110,9 +128,12 @@ final class KeyIndex {
                 .toArray();
         if (!ArrayUtils.contains(hashes, UNKNOWN) && !block.isSaved.getAndSet(true)) {
             try {
-                String lastLoad = manifests.apply(block.last()).orElseThrow().load();
+                var fields = new Fields(
+                        loadOf(block.first - 1).orElse(null),
+                        loadOf(block.last()).orElseThrow(),
+                        hashes);
                 disk.makeFolder(VersionHistory.KEYS);
-                disk.write(block.file(), SealedJson.FIRST.write(new Fields(lastLoad, hashes)));
+                disk.write(block.file(), SealedJson.FIRST.write(fields));
             } catch (IOException | RuntimeException failure) {
                 LOG.warn("Cannot save {}; the next process will", disk.path(block.file()), failure);
             }

@@ -1,6 +1,8 @@
 package hypercube.store.version;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -51,6 +53,27 @@ class LongHistoryTest {
                 ErrorCode.CORRUPT_STORE,
                 assertThrows(CodedException.class, () -> history.withKey("first-7"))
                         .code());
+    }
+
+    /** Reading it might take a whole pack for each thousand. */
+    @Test
+    void norDoesItNeedTheLastManifestOfEachThousand() throws IOException {
+        assertEquals(Optional.empty(), new VersionHistory(disk).withKey("new"));
+        Files.delete(folder.resolve("versions/1000"));
+        assertEquals(
+                5, new VersionHistory(disk).withKey("first-5").orElseThrow().number());
+    }
+
+    @Test
+    void anIndexOfAnEarlierBuildIsUsed() throws IOException {
+        new VersionHistory(disk).withKey("new");
+        String index = Files.readString(folder.resolve("keys/1000"));
+        String earlier = index.substring(index.indexOf('{')).replace("\"loadBefore\" : null,", "");
+        assertFalse(earlier.contains("loadBefore"));
+        disk.write("keys/1000", SealedJson.FIRST.seal(earlier.getBytes(UTF_8)));
+        Files.delete(folder.resolve("versions/7"));
+        assertEquals(Optional.empty(), new VersionHistory(disk).withKey("new"));
+        assertEquals(index, Files.readString(folder.resolve("keys/1000")));
     }
 
     @Test
