@@ -46,6 +46,7 @@ class SavedStoresTest {
     private static final String WITH_ROW_VERSIONS = "3323beac";
     private static final String WITH_WITNESSES = "e7dc444a";
     private static final String WITH_SHARED_LISTS = "ba287a6f";
+    private static final String WITH_PACKS = "9e68dd23-packed";
     private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
 
     @TempDir
@@ -89,6 +90,16 @@ class SavedStoresTest {
         assertEquals(
                 List.of("[1,1,0]", "[2,2,0]", "[3,4,0]"),
                 unpack(WITH_SHARED_LISTS + "-compacted").open().rows("SELECT src, _version, _file FROM transfers"));
+    }
+
+    @Test
+    void packsAndManifestsOfChangesAreRead() throws IOException {
+        Fixture it = unpack(WITH_PACKS).open();
+        assertEquals(List.of(43L, 44L), it.numbers());
+        assertEquals(42, it.store().version(44).tables().size());
+        assertEquals(2, it.store().withKey("day-2").orElseThrow().number());
+        assertEquals(DAYS, it.rows(TRANSFERS));
+        assertEquals(List.of("[1,40]"), it.rows("FROM view_1, view_40"));
     }
 
     @ParameterizedTest

@@ -98,11 +98,14 @@ public record ManifestPacker(StoreDisk disk, VersionHistory history, Leases leas
             boolean hasManifest = listing.manifests().contains(number);
             if (ancestors.contains(number) && hasManifest || !packed.have(number)) {
                 staying = hasManifest ? number : staying;
-            } else if (staying != number - 1) {
+                continue;
+            }
+            if (staying != number - 1) {
                 disk.delete(VersionHistory.witnessOf(number));
-                disk.delete(VersionHistory.manifestOf(number));
-            } else if (hasManifest) {
+            } else if (!listing.witnesses().contains(number)) {
                 disk.touch(VersionHistory.witnessOf(number));
+            }
+            if (hasManifest) {
                 disk.delete(VersionHistory.manifestOf(number));
             }
         }

@@ -6,6 +6,7 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -19,9 +20,19 @@ final class VersionCache {
     /** A version and its ancestors must fit, however many tables they have. */
     private static final int HEAVIEST = MOST_LISTED / 16;
 
-    private record Known(VersionManifest manifest, LoadVersion version) {
+    /** @param changes its manifest, unless that lists every table and so would only repeat the version */
+    private record Known(LoadVersion version, Optional<VersionManifest> changes) {
+        VersionManifest manifest() {
+            return changes.orElseGet(() -> VersionManifest.whole(version));
+        }
+
         int weight() {
-            return Math.min(HEAVIEST, 2 + manifest.tables().size());
+            return Math.min(
+                    HEAVIEST,
+                    2
+                            + changes.<Map<?, ?>>map(VersionManifest::tables)
+                                    .orElse(version.tables())
+                                    .size());
         }
     }
 
@@ -49,7 +60,7 @@ final class VersionCache {
     /** Enough to know a version's load and key, without any other manifest. Empty if it was given up. */
     Optional<VersionManifest> manifest(long number) throws IOException {
         Known version = known.getIfPresent(number);
-        return version == null ? files.read(number) : Optional.of(version.manifest);
+        return version == null ? files.read(number) : Optional.of(version.manifest());
     }
 
     LoadVersion version(long number) throws IOException {
@@ -78,7 +89,7 @@ final class VersionCache {
         VersionManifest manifest = files.read(number)
                 .orElseThrow(() -> files.corrupt(VersionHistory.manifestOf(number), ManifestFiles.GIVEN_UP, ""));
         LoadVersion version = manifest.appliedTo(tablesBefore(manifest, mayUsePredecessor));
-        known.put(number, new Known(manifest, version));
+        known.put(number, new Known(version, Optional.of(manifest).filter(any -> manifest.delta() != null)));
         lastRead = TableMap.of(version.tables());
         return version;
     }

@@ -149,8 +149,13 @@ public final class VersionHistory {
         if (listing.isRestoring()) {
             return newest;
         }
-        // A listing can miss both a manifest that is packed meanwhile and the newer ones.
+        // A listing can miss both a manifest that is packed meanwhile and the newer ones. The attempts spare chasing a
+        // feed.
         while (newest > 0 && isWitnessed(newest + 1)) {
+            long attempted = highestAttempt();
+            if (attempted > newest + 1 && isWitnessed(attempted - 1)) {
+                return isWitnessed(attempted) ? attempted : attempted - 1;
+            }
             newest++;
         }
         // A load makes the folder of the versions before that of its files.
