@@ -180,6 +180,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A back-test that failed stopped a later night's readers](failed-back-test-stops-readers.md)
 - [A failed overwrite of a static partition lost its previous rows](failed-overwrite-loses-partition.md)
 - [A pass that met an error in a key fetched its input again and again, in no count](failed-pass-fetches-again.md)
+- [A load that did not fit kept the store full for a day](failed-upload-keeps-store-full.md)
 - [An append that failed in an outage was saved](failed-write-is-saved.md)
 - [After a failover, a half-written copy was never replaced](failover-forgets-a-copy.md)
 - [After a failover, a result held the files of two runs](failover-mixes-two-runs.md)
@@ -280,6 +281,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A feed overtook a restore, and a killed restore kept its room](load-overtakes-restore.md)
 - [A saved load ended with exit code 1 if its reply was damaged](load-saved-but-exit-1.md)
 - [A load of a Delta table's folder saved its dead files](load-saves-dead-files.md)
+- [A load of several tables never landed beside feeds of other tables](load-starves-beside-feeds.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](local-rows-read-memory.md)
 - [Long conditions, long sums and deep variants overflowed the stack](long-chains-overflow-stack.md)
@@ -307,6 +309,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A comparison with text that is not UTF-8 missed its rows](malformed-literal-skips-rows.md)
 - [A malformed VARIANT ended a gateway, or spoilt a table's file](malformed-variant.md)
 - [A table of 124,000 files took no more rows](many-files-refused.md)
+- [Every write read the snapshots of all tables](many-tables-slow-every-write.md)
 - [`map_contains_key` and `stack` dropped digits](map-key-and-stack-drop-digits.md)
 - [A join's RDD had no reserve after a typed `map`](mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](measuring-stops-the-query.md)
@@ -550,6 +553,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A gateway whose driver had stopped gave PySpark an error without a code](stopped-driver-has-no-code.md)
 - [An overwrite that the reserve stopped had deleted the previous result](stopped-overwrite-loses-result.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](store-after-a-link.md)
+- [All writes stopped at 524,288 versions, whatever had expired](store-runs-out-of-versions.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](stored-copy-has-a-column-twice.md)
 - [A stored function rounded its arguments](stored-function-rounds-arguments.md)
 - [A part that was stored once raised errors on rows that its readers dropped](stored-rows-raise-unwanted-error.md)
@@ -613,6 +617,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Some variants were read unchecked](variant-read-unchecked.md)
 - [A VARIANT variable changed its type in a failover](variant-variable-changes-type.md)
 - [A chain of computed columns took exponential time](vector-columns-computed-again.md)
+- [Each version kept every table in the heap and on the disk](versions-fill-the-heap.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](view-ignores-the-pin.md)
 - [A stored view could not use `rings`, `paths` or `since`](view-lacks-table-functions.md)
 - [`cluster status --wait` succeeded on a cluster that was not whole](wait-succeeds-when-not-whole.md)

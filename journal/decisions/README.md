@@ -9,6 +9,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [What a reduced query promises before its first pass](ceilings.md)
 - [Changing tables](changing-tables.md)
 - [A feed that runs for ever](a-feed.md)
+- [A store that does not age: short manifests, and packs](a-store-that-does-not-age.md)
 - [The cluster as a value, and magnified data](cluster-model.md)
 - [A cluster's cold start](warming-up.md)
 - [A cluster's fixed costs](a-clusters-fixed-costs.md)
