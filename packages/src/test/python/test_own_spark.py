@@ -300,7 +300,8 @@ def test_an_rdds_random_split_reads_sorted_partitions(installed: Path, tmp_path:
         joined = spark.sql("SELECT a.id FROM range(3000) a JOIN range(3000) b ON 2999 - a.id = b.id")
         grouped, collected = (joined.selectExpr("hash(id)").distinct() for _ in range(2))
         assert len(collected.collect()) == 3000
-        for frame in (joined, grouped, collected):
+        unjoined = spark.range(3000).selectExpr("hash(id)").distinct()
+        for frame in (unjoined, joined, grouped, collected):
             partitions = frame.rdd.map(lambda row: row[0]).randomSplit([1], 7)[0].glom().collect()
             assert sum(map(len, partitions)) == 3000 and all(part == sorted(part) for part in partitions)
     """

@@ -230,6 +230,13 @@ class ActionsTest {
     }
 
     @Test
+    void soDoesOneOfAQueryWithoutAJoin() {
+        for (var partition : partitionsOfASplit("SELECT DISTINCT hash(id) FROM range(3000)", row -> row.getInt(0))) {
+            assertTrue(Ordering.natural().isOrdered(partition), "Rows are drawn in the order of their arrival");
+        }
+    }
+
+    @Test
     void soDoesOneAboveAShuffleOfACachedJoin() {
         var joined = spark.sql("SELECT hash(a.id, 5) AS h FROM range(3000) a JOIN range(3000) b ON a.id = b.id");
         joined.cache().createOrReplaceTempView("cached_join");

@@ -641,6 +641,18 @@ class TextAndDecimalsTest {
         assertEquals("[[0.3333333333333333]]", rows(sql.formatted("id * 0.33333333333333333333")));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT acct > id::DECIMAL(18, 2) / 7::DECIMAL(18, 2) FROM t",
+                "SELECT if(d = 0, 9999, 1 / d::DECIMAL(38, 2)) FROM wide",
+                "SELECT CASE WHEN id < 0 THEN DATE '2026-03-10' + int(id) = '2026-03-10 12:00:00' END FROM t"
+            })
+    @KnownIssue(name = "exact-casts-refuse", failsWith = "is refused")
+    void aQueryThatLosesNoDigitIsAnswered(String sql) {
+        assertDoesNotThrow(() -> rows(sql), "It is refused");
+    }
+
     private static boolean onTheTenth(String condition, boolean ansi) {
         var session = LocalSpark.mendedSession(mended);
         session.conf().set("spark.sql.ansi.enabled", ansi);

@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.spark.logical.ResultFileIndex;
 import hypercube.store.ResultReport;
 import hypercube.store.table.ReaderSettings;
 import java.io.IOException;
@@ -43,7 +44,7 @@ import scala.runtime.BoxedUnit;
  */
 public record KeptResult(
         String query, String night, String reader, String run, StructType schema, List<FileStatus> files, String asked)
-        implements FileIndex {
+        implements FileIndex, ResultFileIndex {
 
     public static KeptResult at(Path folder, String query, String night, String reader) throws IOException {
         byte[] text = GatewayFiles.read(new Path(folder, ResultReport.FILE), 0, Integer.MAX_VALUE);

@@ -8,6 +8,7 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.spark.logical.SharedSubplan;
 import hypercube.store.PublishConditions;
 import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
@@ -271,6 +272,17 @@ class ChangesTest {
         rows("WITH w AS (%s) DELETE FROM t WHERE id IN (SELECT id FROM w) AND -id IN (SELECT minus FROM w)"
                 .formatted(top));
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void soDoTwoReadersWithTheJoinTurnedOff() {
+        session.conf().set("spark.hypercube.enabled", false);
+        var query = session.sql("""
+                WITH w AS (SELECT id, note || id AS tag FROM t ORDER BY day LIMIT 2)
+                SELECT count(*) FROM w WHERE tag IN (SELECT 'old' || id FROM w)""");
+        assertEquals(
+                1, SharedSubplan.allIn(query.queryExecution().optimizedPlan()).size(), "One stage chooses");
+        assertEquals(2, query.collectAsList().get(0).getLong(0));
     }
 
     /** Two spellings come in another order each time, as they may from a shuffle, and the first is kept. */

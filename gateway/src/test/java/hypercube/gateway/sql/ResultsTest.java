@@ -13,6 +13,7 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.night.NamedNights;
+import hypercube.spark.logical.SharedSubplan;
 import hypercube.store.Backup;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
@@ -188,6 +189,22 @@ class ResultsTest {
         session.sql("CALL expire_nights(keep => 1)");
         String error = errorsIn(night("tuesday", reader)).get("alerts");
         assertTrue(error.contains("failed in the night broken"), error);
+    }
+
+    @Test
+    void twoReadersGetTheSameChoiceAmongAResultsRows() {
+        night("monday", Map.of("q", "SELECT id, -id AS minus, id % 2 AS risk FROM range(0, 100, 1, 4)"));
+        String top = """
+                WITH w AS (FROM results('q') ORDER BY risk LIMIT 9)
+                SELECT count(*) FROM w WHERE minus IN (SELECT -id FROM w)""";
+        assertEquals(
+                1,
+                SharedSubplan.allIn(session.sql(top).queryExecution().optimizedPlan())
+                        .size(),
+                "One stage chooses");
+        assertEquals("9", rows(top));
+        night("tuesday", Map.of("top", top));
+        assertEquals("9", rows("FROM results('top')"));
     }
 
     @Test

@@ -40,7 +40,8 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     def hasOurWith = plan.exists(PartialFunction.cond(_) { case cte: CTERelationDef => cte.id < 0 })
     def isNeeded =
       !shared.fastEquals(plan) && (hasOurWith || StageChoice.isOn(session) || RecogniseMultiJoins.findsABlock(shared))
-    if (RecogniseMultiJoins.appliesTo(plan) && isNeeded) shared else unmarking(plan)(_ => true)
+    def isPairwise = !HypercubeSettings.isEnabled(conf) && hasOurWith
+    if (RecogniseMultiJoins.appliesTo(plan) && isNeeded || isPairwise) shared else unmarking(plan)(_ => true)
   }
 
   private def withFrontiers(plan: LogicalPlan): LogicalPlan =

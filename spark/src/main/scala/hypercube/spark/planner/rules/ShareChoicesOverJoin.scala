@@ -2,12 +2,14 @@ package hypercube.spark.planner.rules
 
 import hypercube.spark.ledger.QueryListener
 import hypercube.spark.logical.{
+  ChangingTable,
   CubeJoin,
   FallbackPolicy,
   OptimizerBarrier,
   PlanEquivalence,
   ReadersGuards,
   Repeatability,
+  ResultFileIndex,
   TableSnapshot
 }
 import hypercube.spark.planner.rules.PlanInputs.mapBelow
@@ -25,6 +27,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LATERAL_JOIN, WINDOW}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
@@ -52,8 +55,18 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
       stepsOf(plan).exists(step =>
         if (isStaged) chooses(step) || groups(step) || listsPaths(step)
         else chooses(step) && (hasAJoin(plan) || readsASnapshot(plan)))
-    if (RecogniseMultiJoins.appliesTo(plan) && mayShare) new Sharing(plan, isStaged).result else plan
+    if (RecogniseMultiJoins.appliesTo(plan)) { if (mayShare) new Sharing(plan, isStaged).result else plan }
+    else if (isPairwiseOverTheStore(plan) && stepsOf(plan).exists(chooses)) new Sharing(plan, isStaged = false).result
+    else plan
   }
+
+  /** Turning the join off must change no answer. */
+  private def isPairwiseOverTheStore(plan: LogicalPlan): Boolean =
+    !HypercubeSettings.isEnabled(conf) && HypercubeSettings.areFixesEnabled(conf) && !plan.isStreaming &&
+      !plan.isInstanceOf[RowLevelWrite] && stepsOf(plan).exists {
+        case read: DataSourceV2Relation => read.table.isInstanceOf[ChangingTable]
+        case other => ResultFileIndex.isScannedBy(other)
+      }
 
   /** This comes first, so that a shared window holds only the rows whose keys repeat. */
   private def withLoneRowsSplitOff(written: LogicalPlan): LogicalPlan = {
@@ -256,7 +269,8 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     case _ => false
   }
 
-  private def readsASnapshot(step: LogicalPlan): Boolean = stepsOf(step).exists(TableSnapshot.of(_).nonEmpty)
+  private def readsASnapshot(step: LogicalPlan): Boolean =
+    stepsOf(step).exists(part => TableSnapshot.of(part).nonEmpty || ResultFileIndex.isScannedBy(part))
 
   private def canBeShared(step: LogicalPlan): Boolean = {
     def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))

@@ -6,6 +6,7 @@ import hypercube.spark.fixes.GuardedMoments
 import hypercube.spark.layout.reduction.SurvivorScanExec
 import hypercube.spark.logical.Repeatability
 import hypercube.spark.planner.rules.SortBeforeRandomValues.{goesByPosition, mayHaveBeenSorted, replacing, withoutTies}
+import hypercube.spark.runtime.scope.QueryScopes
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, AttributeSet, SortOrder}
@@ -31,11 +32,17 @@ import org.apache.spark.sql.types.ObjectType
  * asked for is kept, and its ties are broken.
  *
  * @param mayBeSplit whether a program may get at the plan's RDD
+ * @param ofOurRows whether it takes the plans that read our operators, as the join does, or the others, as the fixes of Spark do
  */
-private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean) extends Rule[SparkPlan] {
+private[spark] final class SortLastStageIfSplit(mayBeSplit: SparkPlan => Boolean, ofOurRows: Boolean = true)
+    extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan =
-    if (!plan.isInstanceOf[Exchange] && readsOurRows(plan) && mayBeSplit(plan)) inOneOrder(plan)
-    else plan
+    if (!plan.isInstanceOf[Exchange] && readsOurRows(plan) == ofOurRows && mayBeSplit(plan)) {
+      val sorted = inOneOrder(plan)
+      // The scopes tell a job's tasks that it splits.
+      if (!ofOurRows && (sorted ne plan)) { val _ = QueryScopes.of(plan.session.sparkContext) }
+      sorted
+    } else plan
 
   private def readsOurRows(plan: SparkPlan): Boolean =
     PhysicalPlans.readsOurOperators(plan) || PhysicalPlans.reads(plan) {
