@@ -11,4 +11,4 @@ Going back to Spark's order where values cancel would have given its 93, and qua
 
 **Test.** `VectorPipelinesTest.aLongSlidingFrameOfDoublesIsRoundedOnce`.
 
-**Cost.** A few additions of long integers for each row, in place of about 32 of doubles.
+**Cost.** Over 2 million rows in frames of 5,000, in two runs of each build on a busy machine, a warm sum took 1.07 and 1.21 s, against 1.23 and 0.98 before. A standard deviation took 1.66 and 1.70 s, against 1.50 and 1.26.

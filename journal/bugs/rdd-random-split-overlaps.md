@@ -33,6 +33,9 @@ So in a context that PySpark has started, which a default setting of its own sho
 
 **Cost.** Where the operator is not at the top of its stage, it ends a generated loop or a vector pipeline, also for jobs that do not split. That affects a Dataset's RDD, and PySpark's actions on a Spark of one's own. It was not timed.
 
-**Left as in Spark.** A plan with none of our operators, and a shuffle that the program adds to the RDD.
+**Without a join.** The fixes of Spark now put the same operator into any other plan whose RDD a program takes (`ActionsTest.soDoesOneOfAQueryWithoutAJoin`).
+
+**Left as in Spark.** A shuffle that the program adds to the RDD has no plan, so no extension sees it, and its objects need have no order to sort by.
+Nor is a PySpark DataFrame without our operators sorted if an action has fixed its plan before its RDD is taken. That would put the operator into every plan of such a session.
 
 A `LIMIT`, a cache, a checkpoint and `collect_list` had [a later fix](random-split-under-a-limit.md).

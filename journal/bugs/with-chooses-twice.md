@@ -20,7 +20,6 @@ An `OFFSET` gave 0 too, a `row_number()` 2 and a `max_by` 10. No floating sum wa
 
 **Cost.** The step's rows are stored, on two executors, with the columns and groups that any reader wants. A reader of one account therefore waits for the whole window if another reader wants all accounts. That was not timed.
 
-**Left.** A step is not shared if that might raise an error, or if it reads no table of the store. That is the known issue `guarded-choice-made-twice`.
 
 ## What that fix had missed
 
@@ -33,5 +32,23 @@ Another independent tester got 0 for 100 again on five executors, and wrong stor
 | `LATERAL (... LIMIT 30)` | The `LIMIT` reads the outer row, and cannot be stored alone | The lateral join is stored |
 | A sample of groups | No sample was shared | Only a sample of a scan is not |
 | `DISTINCT` or `GROUP BY` under a collation | The first was no choice, and `COLLATE` was taken to fail | Both are listed |
+| Any of them under `--pairwise` | The rule was off along with the join | It stays on for the store's tables, unless the fixes are off too |
+| A choice among the rows of `results()` | A result is no snapshot | It counts as a table of the store |
 
-`ChoicesFromTablesTest` and `ChangesTest.twoSubqueriesOverOneViewGetTheSameChoice` have these.
+`ChoicesFromTablesTest`, `ChangesTest.twoSubqueriesOverOneViewGetTheSameChoice` with the test after it, and `ResultsTest.twoReadersGetTheSameChoiceAmongAResultsRows` have these.
+
+## What is left
+
+A step is not shared if that might raise an error, or if it reads nothing of the store. That is the known issue `guarded-choice-made-twice`.
+
+We tried sharing every step that breaks ties, whatever it might raise, as a database that stores a `WITH` does. It takes one more condition in `safeStagesIn`. Three of four valid queries that we wrote for it then failed with a division by zero, and two of those had no ties at all:
+
+| The `WITH` | The reader that guards it | Now | Always shared |
+|---|---|---|---|
+| `max_by(id, risk)` beside `max(id DIV risk)` | `risk > 0` | Answers | Fails |
+| `row_number()` in a full order, beside `id DIV g` | `g > 0` | Answers | Fails |
+| `max_by(id, id)` beside `sum(id) DIV sum(n)` | `total > 0` | Answers | Fails |
+| `max_by(id, risk)` beside `sum(id)`, which might overflow | `risk > 0` | Answers | Answers |
+
+The planner cannot tell whether an order has ties, so this would break queries that are right today. It was not kept.
+The next thing to try is to leave the columns that may fail to their readers, as `DeferredColumns` does for other copies. That would serve the second and third cases, but not an error inside an aggregate function.

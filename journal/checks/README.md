@@ -49,3 +49,4 @@ How the promises were tested, and what each check found.
 - [Three testers at `5fadf869`, and a new tester for each group of fixes](three-testers-and-their-fixes.md)
 - [Striking the spare shards](striking-the-spares.md)
 - [A verdict on each known way to lose data](verdicts-on-known-losses.md)
+- [A verdict on the known wrong answers in SQL](verdicts-on-known-wrong-answers.md)
