@@ -208,9 +208,8 @@ def test_the_command_and_the_reports_work_on_the_sites_connect_server(installed,
 
 @pytest.mark.parametrize("mode", ["copy-on-write", "merge-on-read"])
 def test_a_merge_keeps_a_matched_row_once(spark, mode):
-    spark.sql(
-        f"CREATE OR REPLACE TABLE db.kept USING iceberg TBLPROPERTIES ('write.merge.mode' = '{mode}') AS FROM range(10)"
-    )
+    properties = f"TBLPROPERTIES ('write.merge.mode' = '{mode}')"
+    spark.sql(f"CREATE OR REPLACE TABLE db.kept USING iceberg {properties} AS SELECT id FROM range(10)")
     spark.sql(
         "MERGE INTO db.kept t USING (SELECT id % 8 AS id FROM range(80)) s ON t.id = s.id"
         " WHEN NOT MATCHED BY SOURCE THEN DELETE"

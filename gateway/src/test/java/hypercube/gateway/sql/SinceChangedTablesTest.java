@@ -96,6 +96,7 @@ class SinceChangedTablesTest {
     void onlyThePartyThatHasBecomeRiskyIsNew(String change) {
         session.sql(change);
         assertEquals("[2]", news(PAYMENTS));
+        assertEquals("[2,36]", news("SELECT pay.id, length(uuid()) " + RISKY));
         assertEquals("[2,1]", news("SELECT src, count(*) " + RISKY + " GROUP BY src"));
         assertEquals("[2]", news("SELECT id FROM pay WHERE src IN (SELECT id FROM party WHERE risk > 80)"));
         assertEquals("[2]", news("SELECT id FROM pay WHERE src NOT IN (SELECT id FROM party WHERE risk < 80)"));

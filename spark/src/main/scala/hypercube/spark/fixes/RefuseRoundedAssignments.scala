@@ -1,6 +1,5 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.logical.WrittenCast
 import hypercube.spark.runtime.HypercubeSettings
 import org.apache.spark.sql.catalyst.expressions.{Alias, Cast, EvalMode, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.{Limit, LogicalPlan, OneRowRelation, Project, SetVariable}
@@ -39,11 +38,6 @@ object RefuseRoundedAssignments extends Rule[LogicalPlan] {
       failing.copyTagsFrom(cast)
       checked(failing)
     }
-
-  /** For an argument that [[ofArgument]] checks, the cast without its check, and one that cannot fail. */
-  def unchecked(argument: Expression): Option[Expression] = PartialFunction.condOpt(argument) {
-    case Cast(Unrounded(value, _), to, zone, _) => WrittenCast.marked(Cast(value, to, zone, EvalMode.TRY))
-  }
 
   private def withCheckedColumns(source: LogicalPlan): LogicalPlan = source match {
     case Limit(rows, child) => Limit(rows, withCheckedColumns(child))

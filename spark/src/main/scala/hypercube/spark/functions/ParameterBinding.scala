@@ -1,6 +1,5 @@
 package hypercube.spark.functions
 
-import hypercube.spark.fixes.RefuseRoundedAssignments
 import hypercube.spark.logical.{Repeatability, WrittenCast}
 import org.apache.spark.sql.catalyst.analysis.SQLFunctionExpression
 import org.apache.spark.sql.catalyst.expressions._
@@ -15,10 +14,12 @@ import org.apache.spark.sql.types.{BooleanType, DataType, StructField}
  * may need its value. Any other argument is a placeholder until then, so that the body's names cannot mean its columns.
  *
  * @param arguments each has its parameter's type. One is missing while a definition is being checked
+ * @param unchecked by parameter, each argument whose cast is checked for rounding, with a cast that cannot fail
  */
 private[functions] final class ParameterBinding(
     function: String,
     arguments: Seq[(StructField, Option[Expression])],
+    unchecked: Map[String, Expression],
     refuse: String => Nothing) {
   import ParameterBinding._
 
@@ -69,13 +70,12 @@ private[functions] final class ParameterBinding(
    */
   private def withChecksOutside(body: Expression): Expression = {
     val read = readInSubqueries(body)
-    val checks = for {
-      (parameter, value) <- values if read.contains(parameter)
-      unchecked <- RefuseRoundedAssignments.unchecked(value)
-    } yield (parameter, value, unchecked)
-    val unchecked = checks.map { case (parameter, _, value) => parameter -> value }
-    val value = new Filling(unchecked ++ values).filled(body, depth = 0)
-    checks.map { case (_, checked, same) => EqualNullSafe(checked, same) }.foldRight(value) { (check, rest) =>
+    val (checked, lenient) = values.collect {
+      case (parameter, value) if read.contains(parameter) && unchecked.contains(parameter.name) =>
+        value -> (parameter -> unchecked(parameter.name))
+    }.unzip
+    val value = new Filling(lenient ++ values).filled(body, depth = 0)
+    checked.lazyZip(lenient.map(_._2)).map(EqualNullSafe(_, _)).foldRight(value) { (check, rest) =>
       if (rest.dataType == BooleanType) And(check, rest) else If(check, rest, Literal(null, rest.dataType))
     }
   }

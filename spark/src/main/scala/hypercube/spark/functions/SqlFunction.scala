@@ -104,11 +104,15 @@ final class SqlFunction(
     binder(inOrder.map(Some(_)))
   }
 
-  private def binder(arguments: Seq[Option[Expression]]): ParameterBinding =
-    new ParameterBinding(
-      name,
-      parameters.lazyZip(arguments).map((own, value) => own -> value.map(passed(_, own))),
-      refuse)
+  private def binder(arguments: Seq[Option[Expression]]): ParameterBinding = {
+    val values = parameters.lazyZip(arguments).map((own, value) => own -> value.map(passed(_, own)))
+    // A check stands between an argument and its cast.
+    val unchecked = values.zip(arguments).collect {
+      case ((own, Some(cast: Cast)), Some(value)) if (cast ne value) && (cast.child ne value) =>
+        own.name -> WrittenCast.marked(cast.copy(child = value, evalMode = EvalMode.TRY))
+    }
+    new ParameterBinding(name, values, unchecked.toMap, refuse)
+  }
 
   private def passed(argument: Expression, to: StructField): Expression =
     if (argument.dataType == to.dataType) argument else exactly(castOf(argument, to))

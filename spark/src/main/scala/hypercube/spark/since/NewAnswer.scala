@@ -16,14 +16,20 @@ private final class NewAnswer(version: Long) {
 
   private def answer(plan: LogicalPlan): LogicalPlan = plan match {
     case _ if !TuplesByAge.readsVersions(plan) => LocalRelation(plan.output)
-    case groups: Aggregate if !sumsUp(groups.child) && !isSorted(groups.child) =>
-      requireClear(groups)
-      groups.copy(child = newTuples(groups.child, groups.references))
+    case step: UnaryNode if comesAfterTuples(step) && !sumsUp(step.child) && !isSorted(step.child) =>
+      requireClear(step)
+      step.withNewChildren(Seq(newTuples(step.child, step.references)))
     case _ if sumsUp(plan) =>
       requireClear(plan)
       plan.mapChildren(answer)
     case _ if isSorted(plan) => plan.mapChildren(answer)
     case _ => newTuples(plan, plan.outputSet)
+  }
+
+  /** What a query draws for its rows, such as an alert's `uuid()`, is no part of the tuples that are compared. */
+  private def comesAfterTuples(step: LogicalPlan): Boolean = step match {
+    case Project(columns, _) => !columns.forall(_.deterministic)
+    case _ => step.isInstanceOf[Aggregate]
   }
 
   /** @param read the columns that the steps above read. Another's update makes no tuple new, and it may be left out */
