@@ -71,8 +71,8 @@ private[functions] final class ParameterBinding(
   private def withChecksOutside(body: Expression): Expression = {
     val read = readInSubqueries(body)
     val (checked, lenient) = values.collect {
-      case (parameter, value) if read.contains(parameter) && unchecked.contains(parameter.name) =>
-        value -> (parameter -> unchecked(parameter.name))
+      case (parameter, argument) if read.contains(parameter) && unchecked.contains(parameter.name) =>
+        argument -> (parameter -> unchecked(parameter.name))
     }.unzip
     val value = new Filling(lenient ++ values).filled(body, depth = 0)
     checked.lazyZip(lenient.map(_._2)).map(EqualNullSafe(_, _)).foldRight(value) { (check, rest) =>
