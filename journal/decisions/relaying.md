@@ -96,3 +96,4 @@ Among nine simulated members with 200 KB for each pair, a member sends 1.03 time
 | **Gather 64 KB for a receiver** | Kept. The limit is arithmetic: about 300 µs for a message, against 15 ns for a relayed byte |
 
 Above 512 members everything is still relayed, to bound the connections and the bytes that are held back. **The gain in time was not measured,** since one computer's network costs next to nothing.
+That limit is now 256, since [500 machines stalled](../bugs/all-pairs-stall-500-machines.md) below it.

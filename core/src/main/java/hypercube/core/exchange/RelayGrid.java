@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
  * @param hasShortcuts whether a member that has much for another sends it directly. See journal/decisions/relaying.md
  */
 public record RelayGrid(int members, int width, boolean hasShortcuts) {
-    /** A connection for each pair of a thousand members has broken a network. */
-    private static final int MOST_MEMBERS_WITH_SHORTCUTS = 512;
+    /** A connection for each pair has held among 250 members, and broken a network among 500. */
+    private static final int MOST_MEMBERS_WITH_SHORTCUTS = 256;
 
     /** @param mostDirectMembers with 0 there are no shortcuts either, as in the largest clusters */
     public static RelayGrid of(int members, int mostDirectMembers) {
