@@ -9,6 +9,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A machine that was cut off used up the retry budget with other executors' outputs](accusation-with-small-cells.md)
 - [A detached night of `admin` outlived the replacement of its token](admins-night-outlives-its-token.md)
 - [Our own advice after `OUTCOME_UNKNOWN` doubled a row](advice-after-doubt-doubles-a-row.md)
+- [A night on 500 machines stalled when every pair of them was connected](all-pairs-stall-500-machines.md)
 - [A column that is named like another's field failed its load without a reason](ambiguous-column-is-plain-failure.md)
 - [An analyst could fill the store, and so stop the day's load](analyst-fills-store.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](analyst-holds-both-layouts.md)

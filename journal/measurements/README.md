@@ -12,6 +12,7 @@ Where the time, memory and rows went, at the commit that each entry names. [Perf
 - [What many VMs showed that one machine had not](first-run-at-scale.md)
 - [Where the full night's time goes, on 2,000 workers](the-full-night.md)
 - [The full night ends, in 367 s](the-second-full-night.md)
+- [500 machines, ten of which lose power](five-hundred-machines.md)
 - [Does a gateway leak?](gateway-memory.md)
 - [What a night pays for losing its gateway](losing-a-gateway.md)
 - [Where the heap went](memory.md)

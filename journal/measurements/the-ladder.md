@@ -331,6 +331,8 @@ The only try stalled. Above 512 executors even bulk data is relayed, and one com
 **No more than 500 machines could be had that day.** So the questions for 500 are: does the same night end with right answers when everything is relayed, as it is above 512 executors (`directPeers = 0`)?
 And does it with default settings, under which Spark's shuffles still connect each pair of so many machines?
 
+[The first took 246 s, and the second stalled](five-hundred-machines.md). The machines were held for 31 minutes: 7 to start them and copy the build, 4 to start the nodes and load, 6 for the first night and 14 for the second.
+
 ## What was not run
 
 No night has run on 1,000 machines. At the first full night we should have allowed for a night of 800 s, and given the machines back at once when the first five minutes were lost.
