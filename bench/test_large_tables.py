@@ -7,6 +7,8 @@ import duckdb
 import pytest
 
 import engine
+import mixed
+import varied
 import whole_answers
 from large_tables import LargeTables
 from workloads import FOLDER, WORKLOADS
@@ -81,3 +83,10 @@ def test_a_result_that_no_judge_answered_is_not_counted(work, tmp_path):
 
     verdict = whole_answers.check(whole, FACTS, 0, work, None)
     assert (verdict["checked"], verdict["unchecked"]) == (5, [str(name)])
+
+
+def test_the_mixed_night_is_the_varied_one_with_every_tenth_hunt_in_layers() -> None:
+    pairs = list(zip(mixed.draw(200, 1), varied.draw(200, 1), strict=True))
+    changed = {number: ours[1] for number, (ours, theirs) in enumerate(pairs, start=1) if ours != theirs}
+    assert list(changed) == list(range(10, 201, 10))
+    assert all(sql.startswith("WITH in_scope AS") and "moves t1" in sql for sql in changed.values())
