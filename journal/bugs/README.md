@@ -57,6 +57,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A single cell joined on the wrong column of a window](cell-reads-wrong-column.md)
 - [One loss could exhaust a single cell whose second fetch was still under way](cell-started-beside-its-fetch.md)
 - [A short chain of calls from a large constant could fill a gateway](chain-from-a-large-constant.md)
+- [A chain of three correlated subqueries failed with an internal error](chain-of-three-subqueries-fails.md)
 - [The command line refused `WITH ... INSERT`](change-after-with-refused.md)
 - [A DELETE or UPDATE shuffles two or three times its first estimate](change-outgrows-first-estimate.md)
 - [Two lost executors mixed two versions of a shuffle](changed-map-output-overlooked.md)

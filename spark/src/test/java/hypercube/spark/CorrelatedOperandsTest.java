@@ -3,6 +3,7 @@ package hypercube.spark;
 import static hypercube.spark.SmallPayments.assertAgreesWithDuckDb;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
@@ -63,6 +64,29 @@ class CorrelatedOperandsTest {
         assertAgreesWithDuckDb("""
                 SELECT a.id, found.id FROM accounts a,
                 LATERAL (SELECT t.id FROM transfers t JOIN transfers u ON u.src = t.dst AND %s) found""".formatted(equality));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM second s WHERE NOT EXISTS (SELECT 1 FROM transfers t WHERE t.src = s.n)",
+                "SELECT * FROM second s WHERE s.id > (SELECT count(*) FROM transfers t WHERE t.src < s.n)",
+                "SELECT id, (SELECT count(*) FROM transfers t WHERE t.src = s.n) FROM second s"
+            })
+    void eachOfThreeSubqueriesMayReadTheOneBefore(String third) throws SQLException {
+        assertAgreesWithDuckDb("""
+                WITH first AS (SELECT id, (SELECT count(*) FROM transfers t WHERE t.src = a.id) AS n FROM accounts a),
+                     second AS (SELECT id, (SELECT count(*) FROM transfers t WHERE t.dst = f.n) AS n FROM first f)
+                """ + third);
+    }
+
+    @Test
+    void aSubqueryThatAFilterReadsOftenIsPlannedOnce() throws SQLException {
+        var query = """
+                SELECT id FROM (SELECT id, (SELECT count(*) FROM transfers t WHERE t.src > a.id) AS n FROM accounts a)
+                WHERE nullif(nullif(n + n, n) + 1, n) > id""";
+        assertEquals(3, session.sql(query).queryExecution().optimizedPlan().collectLeaves().size());
+        assertAgreesWithDuckDb(query);
     }
 
     @Test

@@ -195,7 +195,9 @@ final class TwinGrammar {
     private Twin tableFunction(Scope scope, int depth) {
         features.add("table function");
         Call call = call(scope, 0);
-        Twin body = relation(call.body(), depth - 1);
+        Twin body = Twin.of(
+                "SELECT * FROM (%s) %s WHERE %2$s.x IS DISTINCT FROM %s",
+                relation(call.body(), depth - 1), name("r"), call.body().amounts().get(0));
         return new Twin("SELECT * FROM " + define(call, "RETURNS TABLE", body).ours(), body.plain());
     }
 

@@ -5,10 +5,12 @@ import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.spark.Hypercube;
+import hypercube.spark.runtime.scope.PlanningLimit;
 import hypercube.store.catalog.VersionCatalog;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ final class TwinHistory {
     private static final int ROUNDS = 3;
     private static final int QUERIES_PER_NIGHT = 4;
     private static final List<String> SWEPT = List.of("3, 0.025", "17, 0.060", "17, 0.005");
+
+    /** Only a guard against hanging, in processor time. */
+    private static final Duration LONGEST_PLANNING = Duration.ofMinutes(3);
 
     private record Case(Twin query, TwinGrammar grammar) {}
 
@@ -111,7 +116,7 @@ final class TwinHistory {
     }
 
     /** Leaves out the cases whose views or functions are refused. */
-    private List<Case> draw(int count, Function<TwinGrammar, Twin> form) throws SQLException {
+    private List<Case> draw(int count, Function<TwinGrammar, Twin> form) {
         var cases = new ArrayList<Case>();
         for (int left = count; left > 0; left--) {
             var grammar = new TwinGrammar(random, "c" + ++drawn, List.copyOf(fixedRelations));
@@ -231,12 +236,13 @@ final class TwinHistory {
         });
     }
 
-    private boolean succeeds(Case drawnCase, FailableRunnable<SQLException> work) throws SQLException {
+    private boolean succeeds(Case drawnCase, FailableRunnable<SQLException> work) {
         try {
-            work.run();
-            return true;
-        } catch (SQLException ofDuckDb) {
-            throw ofDuckDb;
+            return PlanningLimit.within(LONGEST_PLANNING, () -> {
+                        work.run();
+                        return true;
+                    })
+                    .orElseThrow(() -> new IllegalStateException("Planning does not end"));
         } catch (Exception | AssertionError failure) {
             findings.refusal(
                     CodedFailure.of(failure), describe(drawnCase) + "\n" + ExceptionUtils.getStackTrace(failure));
