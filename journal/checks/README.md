@@ -22,6 +22,7 @@ How the promises were tested, and what each check found.
 - [Trying to break the exact casts](exact-casts.md)
 - [The faults on a secure cluster](faults-on-a-secure-cluster.md)
 - [Checking the promises from outside](faults.md)
+- [Fuzzing features against what they stand for](fuzzing-equivalences.md)
 - [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)
 - [Testing the join from outside](fuzzing.md)
 - [Trying to get round the security fixes](getting-round-the-guards.md)

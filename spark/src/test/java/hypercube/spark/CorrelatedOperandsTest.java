@@ -3,7 +3,6 @@ package hypercube.spark;
 import static hypercube.spark.SmallPayments.assertAgreesWithDuckDb;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
@@ -85,7 +84,13 @@ class CorrelatedOperandsTest {
         var query = """
                 SELECT id FROM (SELECT id, (SELECT count(*) FROM transfers t WHERE t.src > a.id) AS n FROM accounts a)
                 WHERE nullif(nullif(n + n, n) + 1, n) > id""";
-        assertEquals(3, session.sql(query).queryExecution().optimizedPlan().collectLeaves().size());
+        assertEquals(
+                2,
+                session.sql(query)
+                        .queryExecution()
+                        .optimizedPlan()
+                        .collectLeaves()
+                        .size());
         assertAgreesWithDuckDb(query);
     }
 

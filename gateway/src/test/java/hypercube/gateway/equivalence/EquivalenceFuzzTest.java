@@ -55,8 +55,7 @@ class EquivalenceFuzzTest {
         assertEquals(List.of(), findings.faults);
         FEATURES.forEach(feature -> assertTrue(findings.countOf(feature) > 0, "No answer with " + feature));
         assertTrue(findings.countOf("with rows") > findings.countOf("answered") / 2, findings::toString);
-        int unanswered = findings.countOf("refused")
-                + findings.countOf("DuckDB has no answer");
+        int unanswered = findings.countOf("refused") + findings.countOf("DuckDB has no answer");
         assertTrue(unanswered < findings.countOf("answered") / 4, findings::toString);
     }
 }

@@ -197,7 +197,9 @@ final class TwinGrammar {
         Call call = call(scope, 0);
         Twin body = Twin.of(
                 "SELECT * FROM (%s) %s WHERE %2$s.x IS DISTINCT FROM %s",
-                relation(call.body(), depth - 1), name("r"), call.body().amounts().get(0));
+                relation(call.body(), depth - 1),
+                name("r"),
+                call.body().amounts().get(0));
         return new Twin("SELECT * FROM " + define(call, "RETURNS TABLE", body).ours(), body.plain());
     }
 

@@ -27,7 +27,8 @@ private object KeepChainedSubqueriesApart extends Rule[LogicalPlan] {
 
   /** The correlated subqueries in a value, were every column in it written out. */
   private final case class Subqueries(chain: Int, copies: Int) {
-    def +(other: Subqueries): Subqueries = Subqueries(chain.max(other.chain), (copies + other.copies).min(MostCopies + 1))
+    def +(other: Subqueries): Subqueries =
+      Subqueries(chain.max(other.chain), (copies + other.copies).min(MostCopies + 1))
 
     def max(other: Subqueries): Subqueries = Subqueries(chain.max(other.chain), copies.max(other.copies))
   }
