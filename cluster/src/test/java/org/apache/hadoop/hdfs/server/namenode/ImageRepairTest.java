@@ -21,8 +21,7 @@ class ImageRepairTest extends NameNodePair {
         damageAndAwaitRepair(first);
         client.mkdirs("/new", null, true);
 
-        second.stop();
-        second.join();
+        stopAndFreePorts(second);
         FileUtils.deleteDirectory(folder.resolve("second").toFile());
         String[] options = {"-nonInteractive", "-skipSharedEditsCheck"};
         assertEquals(0, BootstrapStandby.run(options, settings("second")));

@@ -11,6 +11,8 @@ import hypercube.store.disk.StoreDisk;
 import hypercube.store.input.FileListing;
 import hypercube.testing.ReservedPorts;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,10 +74,27 @@ abstract class NameNodePair {
     }
 
     /** Gives a standby on the same disk. */
-    NameNode restart(NameNode namenode, Configuration settings) throws IOException {
+    NameNode restart(NameNode namenode, Configuration settings) throws Exception {
+        stopAndFreePorts(namenode);
+        return startNameNode(settings);
+    }
+
+    /** A closed port listens on until the thread that waits at it has woken, which {@code join} does not wait for. */
+    static void stopAndFreePorts(NameNode namenode) throws Exception {
+        var addresses = List.of(namenode.getNameNodeAddress(), namenode.getHttpAddress());
         namenode.stop();
         namenode.join();
-        return startNameNode(settings);
+        InProcessHdfs.await("its ports", PATIENCE, () -> addresses.stream().allMatch(NameNodePair::isFree));
+    }
+
+    private static boolean isFree(InetSocketAddress address) {
+        try (var socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(address);
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
     }
 
     void deposeTheFirstAndMake(String path) throws IOException {

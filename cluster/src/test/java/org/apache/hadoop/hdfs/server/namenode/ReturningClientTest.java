@@ -22,18 +22,18 @@ class ReturningClientTest extends NameNodePair {
     private boolean isStock;
 
     @Override
-    NameNode startNameNode(Configuration settings) throws IOException {
+    NameNode startNameNode(Configuration settings) throws Exception {
         return isStock ? new NameNode(settings) : super.startNameNode(settings);
     }
 
     @Test
-    void ourNameNodeHidesNothing() throws IOException {
+    void ourNameNodeHidesNothing() throws Exception {
         assertEquals(new Seen(true, 2, 2, 1), seenAfterALoadUnderTheSuccessor());
     }
 
     /** This shows that the fault strikes. */
     @Test
-    void aStockNameNodeHidesAllOfIt() throws IOException {
+    void aStockNameNodeHidesAllOfIt() throws Exception {
         isStock = true;
         first = restart(first, settings("first"));
         first.transitionToActive();
