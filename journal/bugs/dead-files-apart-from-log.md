@@ -16,5 +16,6 @@ pyarrow keeps a file's notes when it writes the rows anew, so the note counts on
 **Other writers.** PyIceberg 0.12 left two files after an overwrite, and no note in either. But the format makes every writer number the columns, and use no name twice.
 So a file is also refused if all its columns have ids and its name has a UUID, unless Spark's plain writer, Protobuf's or Thrift's has signed it. PyIceberg's export of a scan has no ids, and loads.
 `theFilesOfIcebergsOtherWritersAreKnownByTheirIdsAndNames` has an edited footer like PyIceberg's. No third writer was run.
+A tester's plain export from DuckDB, with `FIELD_IDS` and `{uuid}` in its names, is refused too. Nothing in it tells it from a table's file, so the refusal says to rename it.
 
 **Limits.** A Delta table's file is the same as one of Spark's plain writer, so only a log above it tells. An Iceberg table can also adopt files that another program has written.

@@ -158,7 +158,7 @@ class TableFormatFoldersTest {
                         footer.setCreated_by("parquet-cpp-arrow version 21.0.0").unsetKey_value_metadata());
         it.replace("t=" + file);
         FooterEditor.editFooter(file, footer -> footer.getSchema().get(1).setField_id(1));
-        assertFails(UNSUPPORTED_INPUT, "a file of an Iceberg table", () -> it.replace("t=" + file));
+        assertFails(UNSUPPORTED_INPUT, "give it a name without a UUID", () -> it.replace("t=" + file));
         it.replace("t=" + Files.copy(file, folder.resolve("copy.parquet")));
         assertEquals(List.of("[1]"), it.rows("FROM t"));
     }

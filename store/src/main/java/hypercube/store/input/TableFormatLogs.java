@@ -75,8 +75,12 @@ final class TableFormatLogs {
     static void requireNoSignIn(Path file, FileMetaData footer) {
         boolean hasNote = footer.getKeyValueMetaData().containsKey("iceberg.schema")
                 && String.valueOf(footer.getCreatedBy()).startsWith("parquet-mr");
-        if (hasNote || isNumberedAndNamedAsInIceberg(file, footer)) {
+        if (hasNote) {
             throw refusal("%s is a file of %s, and only its log".formatted(file, Format.ICEBERG.description));
+        } else if (isNumberedAndNamedAsInIceberg(file, footer)) {
+            throw refusal(
+                    "%s has ids on its columns and a UUID in its name, like a file of %s. If it belongs to no table, give it a name without a UUID. If it does, only the table's log"
+                            .formatted(file, Format.ICEBERG.description));
         }
     }
 
