@@ -25,7 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.conf.Configuration;
@@ -201,6 +205,33 @@ class SavedStoresTest {
         Backup backup = Backup.at(folder.resolve("backup").toString(), new Configuration());
         assertFails(
                 ErrorCode.CORRUPT_STORE, ".parquet", () -> saved.open().store().backUp(Optional.empty(), backup));
+    }
+
+    @Test
+    void aBackupWaitsForAMigrationThatIsUnderWay() throws Exception {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        var hasBegun = new CompletableFuture<Void>();
+        var mayGoOn = new CompletableFuture<Void>();
+        Interrupted heldOnce = (call, proceed) -> {
+            if (hasBegun.complete(null)) {
+                mayGoOn.join();
+            }
+            return proceed.call();
+        };
+        var store = new Store(Interrupted.disk(saved.open().disk(), heldOnce), Duration.ofMinutes(5));
+        var migration = new FutureTask<>(store.snapshots()::addMissingChecksums);
+        new Thread(migration).start();
+        hasBegun.join();
+        var listing = new FutureTask<>(() -> store.listForBackup(Optional.empty(), "held", Duration.ofMinutes(5)));
+        var lister = new Thread(listing);
+        lister.start();
+        while (lister.isAlive() && !(LockSupport.getBlocker(lister) instanceof AbstractQueuedSynchronizer)) {
+            lister.join(10);
+        }
+        mayGoOn.complete(null);
+        assertTrue(migration.get());
+        Backup.at(folder.resolve("backup").toString(), new Configuration()).write(listing.get(), store::open, "held");
+        assertWhole(new SavedStore(folder.resolve("backup")).open());
     }
 
     @Test

@@ -30,8 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.commons.collections4.map.LRUMap;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOFunction;
@@ -64,7 +65,7 @@ public final class SnapshotMetadata {
     private final VersionHistory history;
     private final DiskChecksums checksums;
     private final DataFileVerifier verifier;
-    private final AtomicBoolean isMigrating = new AtomicBoolean();
+    private final Lock migration = new ReentrantLock();
     private final AtomicLong restoresSeen = new AtomicLong();
     /** If one of these lacks checksums, reading it is no reason to migrate again. */
     private volatile Set<Snapshot> migrated = Set.of();
@@ -175,7 +176,7 @@ public final class SnapshotMetadata {
             try {
                 var reader = new SnapshotReader(disk, lists);
                 StoredSnapshot stored = reader.read(snapshot);
-                if (!stored.hasAllChecksums() && !migrated.contains(snapshot) && addMissingChecksums()) {
+                if (!stored.hasAllChecksums() && !migrated.contains(snapshot) && migrateUnlessBusy()) {
                     stored = reader.read(snapshot);
                 }
                 table = new Listed(stored.contents(), stored.lists());
@@ -224,13 +225,20 @@ public final class SnapshotMetadata {
     }
 
     /**
-     * Runs the {@link ChecksumMigration} unless this process is doing so, and says whether it ran to its end. A failure is
-     * only logged, since the store can be used as it is.
+     * Runs the {@link ChecksumMigration}, after any that this process is running, and says whether it ran to its end. A
+     * failure is only logged, since the store can be used as it is.
      */
     public boolean addMissingChecksums() {
-        if (isMigrating.getAndSet(true)) {
-            return false;
-        }
+        migration.lock();
+        return migrateAndUnlock();
+    }
+
+    /** A query does not wait for another's migration. */
+    private boolean migrateUnlessBusy() {
+        return migration.tryLock() && migrateAndUnlock();
+    }
+
+    private boolean migrateAndUnlock() {
         try {
             migrated = Set.copyOf(
                     new ChecksumMigration(history, new SnapshotReader(disk)::read, verifier, checksums).run());
@@ -241,7 +249,7 @@ public final class SnapshotMetadata {
             LOG.warn("Cannot record the checksums of {}; will try again", disk.root(), failure);
             return false;
         } finally {
-            isMigrating.set(false);
+            migration.unlock();
         }
     }
 

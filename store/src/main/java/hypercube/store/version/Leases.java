@@ -28,6 +28,10 @@ public final class Leases {
     private static final String FOLDER = "leases";
     private static final Pattern NAME = Pattern.compile("([\\w-]+)\\.([0-9]{1,12})\\.([\\w-]+)");
     private static final int RENEWALS_PER_TERM = 5;
+
+    /** A lease that is less far ahead of the clock may have been renewed since that was read. */
+    private static final Duration LEAST_SKEW = Duration.ofSeconds(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
     private static final ScheduledThreadPoolExecutor RENEWER = new ScheduledThreadPoolExecutor(
             1,
@@ -176,11 +180,23 @@ public final class Leases {
             }
             if (entry.modified().plusSeconds(Long.parseLong(name.group(2))).isAfter(now)) {
                 subjects.add(name.group(1));
+                if (!now.equals(Instant.MIN) && entry.modified().isAfter(now.plus(LEAST_SKEW))) {
+                    stampAgain(FOLDER + "/" + entry.name());
+                }
             } else {
                 disk.delete(FOLDER + "/" + entry.name());
             }
         }
         return subjects;
+    }
+
+    /** A lease that a NameNode with a fast clock has stamped would outlast its holder by that clock's error. */
+    private void stampAgain(String file) {
+        try {
+            disk.touch(file);
+        } catch (IOException failure) {
+            LOG.warn("Cannot correct the time of the lease {}", disk.path(file), failure);
+        }
     }
 
     private static String fileOf(String subject, Duration length, String holder) {

@@ -42,6 +42,18 @@ class LeasesTest {
         }
     }
 
+    /** A NameNode with a fast clock has stamped it, and another has taken over. */
+    @Test
+    void aLeaseFromTheFutureLastsOneTermFromNow(@TempDir Path folder) throws IOException {
+        Duration term = Duration.ofHours(1);
+        var leases = new Leases(StoreDisk.at(folder.toString(), new Configuration()), term);
+        Path file = folder.resolve(leases.grant("subject", term, "dead"));
+        dateBack(file, Duration.ofDays(-1));
+        assertTrue(leases.claimed("subject"));
+        dateBack(file, term.plusMinutes(1));
+        assertFalse(leases.claimed("subject"));
+    }
+
     private static void dateBack(Path file, Duration by) throws IOException {
         Files.setLastModifiedTime(
                 file, FileTime.from(Files.getLastModifiedTime(file).toInstant().minus(by)));
