@@ -148,3 +148,13 @@ def test_ibis_lists_and_reads_the_tables(ben):
     assert browser.list_tables(database="public") == browser.list_tables()
     edges = browser.table("edges")
     assert edges.filter(edges.src == 1).count().execute() == values(ben, "SELECT count(*) FROM edges WHERE src = 1")[0]
+
+
+def test_a_saved_drop_is_repeated_though_its_name_now_means_everybodys_table(ada, admin):
+    admin.sql("CREATE TABLE twin AS SELECT 1 AS a")
+    ada.sql("CREATE TABLE `ada.l`.twin AS SELECT 2 AS a")
+    drop = "CALL change('DROP TABLE twin', key => :key)"
+    version = ada.sql(drop, {"key": "twin"}).first().version
+    assert ada.sql(drop, {"key": "twin"}).first()[:2] == (version, True)
+    refused(ada, "CALL change('DROP TABLE twin', key => 'another')", "FORBIDDEN")
+    admin.sql("DROP TABLE twin")

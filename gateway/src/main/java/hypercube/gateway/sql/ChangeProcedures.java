@@ -21,6 +21,7 @@ import hypercube.store.TableName;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.table.TableTraits;
+import hypercube.store.version.LoadVersion;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -143,8 +144,7 @@ final class ChangeProcedures {
     /** The quarantine and the store's reserve hold back new work, but never the answer that a key's version is saved. */
     private static void refuseUnlessSaved(ProcedureCall call, TrackedQuery query, boolean needsRoom) {
         Store store = VersionCatalog.of(call.session()).store();
-        PublishConditions conditions = conditions(call);
-        Optional<String> key = conditions.key().filter(any -> !conditions.isKeyRecent());
+        Optional<String> key = earlierKey(call);
         BooleanSupplier isNew = () -> key.flatMap(store::withKey).isEmpty();
         try {
             refuseIfQuarantined(call);
@@ -157,6 +157,12 @@ final class ChangeProcedures {
                 throw refusal;
             }
         }
+    }
+
+    /** The call's key, if an earlier request may have had it. */
+    private static Optional<String> earlierKey(ProcedureCall call) {
+        PublishConditions conditions = conditions(call);
+        return conditions.key().filter(any -> !conditions.isKeyRecent());
     }
 
     static void refuseIfQuarantined(ProcedureCall call) {
@@ -223,7 +229,15 @@ final class ChangeProcedures {
     private static ProcedureResult change(
             ProcedureCall call, String text, Identifier target, boolean needsRoom, Consumer<TableDraft> edit) {
         VersionCatalog catalog = VersionCatalog.of(call.session());
-        TableName name = nameToChange(call, target);
+        TableName name;
+        try {
+            name = catalog.nameToChange(target);
+        } catch (CodedException refusal) {
+            // Once a drop has been saved, its name may mean a table of everybody's, or its schema may be gone.
+            Optional<LoadVersion> saved = earlierKey(call).flatMap(catalog.store()::withKey);
+            Receipt repeat = new Receipt(saved.orElseThrow(() -> audited(call, refusal)), true, Optional.empty());
+            return publishing(call, text, false, () -> answer(repeat));
+        }
         refuseIfPinned(call);
         Consumer<TableDraft> checked = edit.andThen(draft -> stopIfAnswered(call));
         return publishing(call, text, needsRoom, () -> answer(catalog.change(name, conditions(call), checked)));
@@ -259,16 +273,12 @@ final class ChangeProcedures {
                 () -> answer(store.rollBack(version, table, conditions(call))));
     }
 
-    private static TableName nameToChange(ProcedureCall call, Identifier target) {
-        try {
-            return VersionCatalog.of(call.session()).nameToChange(target);
-        } catch (CodedException refusal) {
-            throw refusal.code() == ErrorCode.FORBIDDEN
-                    ? call.serverContext()
-                            .audit()
-                            .refused(call.user().name(), call.procedure().name(), refusal)
-                    : refusal;
-        }
+    private static CodedException audited(ProcedureCall call, CodedException refusal) {
+        return refusal.code() == ErrorCode.FORBIDDEN
+                ? call.serverContext()
+                        .audit()
+                        .refused(call.user().name(), call.procedure().name(), refusal)
+                : refusal;
     }
 
     private static Identifier named(ProcedureCall call) throws ParseException {
