@@ -23,6 +23,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](audit-log-omissions.md)
 - [A back-test hid the next night's alerts](backtest-hides-alerts.md)
 - [`backup` copied damage, and `restore` reported a restore that it had not made](backup-and-restore-pass-over-damage.md)
+- [A backup beside the first expiry after an upgrade reported damage](backup-beside-first-expire.md)
 - [A backup beside a night called missing results complete](backup-beside-night.md)
 - [A backup that Hadoop's tools had made could not be opened](backup-by-hadoops-tools.md)
 - [A bad value in SET blocked the session](bad-setting-blocks-session.md)
@@ -174,6 +175,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query moved its rows although no client had taken its estimate](estimate-told-to-nobody.md)
 - [A join over EXCEPT ALL was told a bound of 10^15](except-all-has-no-bound.md)
 - [A new executor could be taken for a lost one](executor-taken-for-its-predecessor.md)
+- [Giving up two expired manifests made the latest version unreadable](expired-manifests-held-live-tables.md)
 - [Expiry made old alerts new](expiry-makes-alerts-new.md)
 - [EXPLAIN ANALYZE with a parameter was a syntax error](explain-analyze-lacks-parameters.md)
 - [EXPLAIN carried out the statement that it was to explain](explain-carries-out-statement.md)
@@ -188,6 +190,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [After a failover, a result held the files of two runs](failover-mixes-two-runs.md)
 - [A join that was left to Spark after an error failed if its condition read a shared choice](fallback-misses-a-shared-choice.md)
 - [A join that was left to Spark after an error met that error again in a night](fallback-was-reduced.md)
+- [A dead NameNode's fast clock held up changes to a table](fast-clock-blocks-a-table.md)
 - [Two files of a night were taken for one query](file-names-collide.md)
 - [A file that was put back under a running scan was not verified](file-replaced-under-scan.md)
 - [Files of a folder were left out of a load in silence, or loaded many times](files-left-out-of-a-folder.md)
@@ -450,6 +453,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A repeated column took the name of another](renamed-column-takes-a-name.md)
 - [A damaged copy was deleted on the strength of two unread ones](repair-trusts-unread-copies.md)
 - [A backup that had succeeded was reported as bad input](repeated-backup-finds-its-own-folder.md)
+- [The repeat of a saved DROP was refused](repeated-drop-is-forbidden.md)
 - [A load was acknowledged, and its version did not exist](repeated-rename-is-acknowledged-unsaved.md)
 - [A `df.write` that was run again doubled or lost rows](repeated-write-doubles-rows.md)
 - [`INSERT ... REPLACE WHERE` was refused for a wrong reason](replace-where-is-forbidden.md)

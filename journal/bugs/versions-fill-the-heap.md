@@ -11,4 +11,4 @@
 
 **Test.** `ManyTablesTest`, where 45 versions of 300 views held 13,392 snapshots and took 45 whole manifests, and `VersionRowsTest`.
 
-**Cost.** A new format for stores of over 32 tables. There, two lost manifests may cost later versions too.
+**Cost.** A new format for stores of over 32 tables. There, an unexpired manifest that is lost together with another may cost later versions too.

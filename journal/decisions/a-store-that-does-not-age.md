@@ -48,6 +48,7 @@ Three more traps were found on paper.
 
 ## Wrong guesses
 
+- Surviving one lost manifest seemed enough. But an operator may give up any number of expired ones, and [two made the store unreadable](../bugs/expired-manifests-held-live-tables.md). The oldest readable version now has a whole copy.
 - A listing can miss a manifest that is packed meanwhile, so the first code probed on from the listing's newest, one version at a time. In a test with random pauses, slow readers chased the feed for ever. They now jump to the highest attempt.
 - The index of keys proved each thousand by its last manifest, which now meant reading every pack. Each of its files now vouches for the one before.
 
@@ -68,7 +69,7 @@ For a minute at a time, three writers, two expirers, readers, pins and backups s
 
 ## What it costs
 
-- Among over 32 tables, two lost manifests can cost later versions, and a pack has the keys of up to 1,000.
+- Among over 32 tables, an unexpired manifest that is lost together with another can cost later versions, and a pack has the keys of up to 1,000.
 - An earlier build refuses such a store and changes nothing, but calls its manifest damaged or lost. Nothing that it reads could make it say more. This build names a later format as such.
 - Packs grow by one for each 1,000 versions, and the index of keys by 8 bytes of heap for each version.
 - `expire` and `backup` still read every readable version's snapshots.

@@ -43,7 +43,8 @@ import org.apache.hadoop.fs.ChecksumException;
  */
 public record Inventory(
         long latest, List<Long> absent, SortedMap<String, FileChecksum> files, SortedMap<String, NightListing> nights) {
-    private static final Pattern NAME = Pattern.compile("versions/[0-9]+(-[0-9]+\\.gz)?|data/[\\w-]+/[\\w-][\\w.-]*");
+    private static final Pattern NAME =
+            Pattern.compile("versions/[0-9]+(-[0-9]+\\.gz|\\.whole)?|data/[\\w-]+/[\\w-][\\w.-]*");
     private static final int FILES_AT_ONCE = 8;
 
     public Inventory {

@@ -21,6 +21,7 @@ import hypercube.store.version.TableLifetimes;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
+import hypercube.store.version.WholeCopies;
 import hypercube.store.version.WriterFence;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -41,6 +42,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -199,7 +201,9 @@ public final class Store {
 
     /** Fills this store, which must be empty, with one version of a backup or with all. It may be repeated. */
     public Inventory restore(Backup backup, Optional<Long> version) {
-        return onDisk(() -> backup.restoreInto(publisher.get(), version));
+        Inventory restored = onDisk(() -> backup.restoreInto(publisher.get(), version));
+        ifPossible("copy the oldest readable manifests", new WholeCopies(disk, history, leases, pins)::add);
+        return restored;
     }
 
     /**
@@ -307,9 +311,13 @@ public final class Store {
             }
             LoadTransaction.fenceDead(disk, leases);
             snapshots.get().addMissingChecksums();
-            long deleted = collector.get().collect();
-            packIfPossible();
-            return new ExpiryResult(expired, held, deleted);
+            try {
+                return new ExpiryResult(expired, held, collector.get().collect());
+            } finally {
+                ifPossible(
+                        "pack the manifests of expired versions", new ManifestPacker(disk, history, leases, pins)::run);
+                ifPossible("copy the oldest readable manifests", new WholeCopies(disk, history, leases, pins)::update);
+            }
         });
     }
 
@@ -398,12 +406,12 @@ public final class Store {
         }
     }
 
-    /** A pack needs room, and an expiry must work in a store that has none. */
-    private void packIfPossible() {
+    /** Such work needs room, and an expiry must succeed in a store that has none. */
+    private static void ifPossible(String what, IORunnable work) {
         try {
-            new ManifestPacker(disk, history, leases, pins).run();
+            work.run();
         } catch (IOException | CodedException failure) {
-            LOG.warn("Cannot pack the manifests of expired versions; the next expiry will", failure);
+            LOG.warn("Cannot {}; the next expiry will", what, failure);
         }
     }
 

@@ -3,16 +3,19 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.ViewStore.ONLY_THE_LATEST;
 import static hypercube.store.ViewStore.define;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.error.ErrorCode;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -120,6 +123,40 @@ class ManyTablesTest {
                     assertEquals(Optional.of(latest), store.newProcess().latest(), "without " + file);
                     Files.move(kept, file.toPath());
                 }
+            }
+        }
+    }
+
+    @Test
+    void noReadableVersionNeedsAnExpiredManifestHereOrAfterARestore() throws IOException {
+        change();
+        Store store = it.newProcess();
+        store.keep(14, "audit", Duration.ofHours(1));
+        store.expire(new RetentionPolicy(9, Duration.ZERO));
+        store.expire(new RetentionPolicy(3, Duration.ZERO));
+        List<LoadVersion> readable = store.versions();
+        giveUpAllBut(it, readable);
+        assertEquals(readable, it.newProcess().versions());
+        assertEquals(
+                2,
+                FileUtils.listFiles(folder.resolve("store/versions").toFile(), new String[] {"whole"}, false)
+                        .size());
+
+        LoadVersion next = define(it.newProcess(), view(0));
+        Backup backup = Backup.at(folder.resolve("backup").toString(), it.disk().hadoop());
+        it.newProcess().backUp(Optional.empty(), backup);
+        ViewStore restored = ViewStore.in(folder.resolve("restored"));
+        restored.newProcess().restore(backup, Optional.of(44L));
+        giveUpAllBut(restored, List.of(published.get(43)));
+        assertEquals(Optional.of(published.get(43)), restored.newProcess().latest());
+        assertEquals(Optional.of(next), it.newProcess().latest());
+    }
+
+    private static void giveUpAllBut(ViewStore store, List<LoadVersion> readable) throws IOException {
+        for (StoreDisk.Entry file : store.disk().list("versions")) {
+            if (file.name().matches("[0-9]+|.*\\.gz")
+                    && readable.stream().noneMatch(version -> file.name().equals(Long.toString(version.number())))) {
+                store.disk().write("versions/" + file.name(), "given up".getBytes(US_ASCII));
             }
         }
     }

@@ -73,6 +73,13 @@ final class ManifestFiles {
         return bytes;
     }
 
+    /** A version's {@linkplain WholeCopies whole copy}, unless it has none that is sound. */
+    Optional<VersionManifest> wholeCopyOf(VersionManifest manifest) throws IOException {
+        return bytesOf(WholeCopies.fileOf(manifest.version()))
+                .flatMap(bytes -> decode(manifest.version(), bytes))
+                .filter(copy -> copy.delta() == null && copy.load().equals(manifest.load()));
+    }
+
     /** The mark is looked for first, since it is deleted only once a pack has the version. */
     boolean hasExpired(long number) throws IOException {
         if (disk.exists(VersionHistory.markOf(number))) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A durable pack has its version, and has been read back.
  *   <li>No open transaction began before that version, so none can take its number when the name is free again.
  *   <li>No backup is under way, which may have listed the file.
- *   <li>No readable version builds on it, since a lost pack would then cost more than its own versions.
+ *   <li>No readable version builds on it, so that reading one takes no pack.
  * </ul>
  *
  * A manifest that stays keeps the witness of its successor, which is how {@link VersionHistory#latest} sees past it.

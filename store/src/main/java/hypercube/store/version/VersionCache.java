@@ -6,6 +6,8 @@ import hypercube.core.error.CodedException;
 import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
 
@@ -64,7 +66,12 @@ final class VersionCache {
     }
 
     LoadVersion version(long number) throws IOException {
-        return version(number, true);
+        try {
+            return version(number, true);
+        } catch (CodedException failure) {
+            requireDamage(failure);
+            return fromWholeCopy(number).orElseThrow(() -> failure);
+        }
     }
 
     /** The shortest manifest that the earlier versions allow. If they cannot be read, it needs none of them. */
@@ -88,10 +95,34 @@ final class VersionCache {
         }
         VersionManifest manifest = files.read(number)
                 .orElseThrow(() -> files.corrupt(VersionHistory.manifestOf(number), ManifestFiles.GIVEN_UP, ""));
-        LoadVersion version = manifest.appliedTo(tablesBefore(manifest, mayUsePredecessor));
-        known.put(number, new Known(version, Optional.of(manifest).filter(any -> manifest.delta() != null)));
+        return remember(manifest, tablesBefore(manifest, mayUsePredecessor));
+    }
+
+    private LoadVersion remember(VersionManifest manifest, TableMap earlier) {
+        LoadVersion version = manifest.appliedTo(earlier);
+        known.put(version.number(), new Known(version, Optional.of(manifest).filter(any -> manifest.delta() != null)));
         lastRead = TableMap.of(version.tables());
         return version;
+    }
+
+    /** The slow way, for when both chains are broken: back to the last whole manifest or copy, and on from there one by one. */
+    private Optional<LoadVersion> fromWholeCopy(long number) throws IOException {
+        Deque<VersionManifest> manifests = new ArrayDeque<>();
+        while (manifests.isEmpty() || manifests.peek().delta() != null) {
+            Optional<VersionManifest> earlier = manifest(number - manifests.size());
+            if (earlier.isEmpty()) {
+                return Optional.empty();
+            }
+            manifests.push(files.wholeCopyOf(earlier.get()).orElse(earlier.get()));
+        }
+        LoadVersion version = remember(manifests.pop(), lastRead);
+        for (VersionManifest next : manifests) {
+            if (!next.appliesTo(version)) {
+                return Optional.empty();
+            }
+            version = remember(next, TableMap.of(version.tables()));
+        }
+        return Optional.of(version);
     }
 
     private TableMap tablesBefore(VersionManifest manifest, boolean mayUsePredecessor) throws IOException {

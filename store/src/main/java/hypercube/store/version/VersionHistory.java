@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -331,6 +332,13 @@ public final class VersionHistory {
                 : stored;
     }
 
+    /** Whether the version's manifest lists only changes, and has no sound {@linkplain WholeCopies whole copy}. */
+    boolean lacksWholeCopy(long number) throws IOException {
+        ManifestFiles files = versions.files();
+        Optional<VersionManifest> changes = files.read(number).filter(manifest -> manifest.delta() != null);
+        return changes.isPresent() && files.wholeCopyOf(changes.get()).isEmpty();
+    }
+
     byte[] storedPack(ManifestPack pack) throws IOException {
         return versions.files().stored(pack);
     }
@@ -353,6 +361,20 @@ public final class VersionHistory {
             if (pack.isEmpty()
                     || ancestors.contains(number) && listing.manifests().contains(number)) {
                 files.put(manifestOf(number), FileChecksum.of(versions.files().stored(number)));
+            }
+        }
+        // What this process remembers must not hide that the files no longer make up a version.
+        var fromDisk = new VersionCache(disk);
+        Set<Long> copies = new TreeSet<>();
+        for (LoadVersion version : readable) {
+            fromDisk.version(version.number());
+            Optional.ofNullable(listing.wholeCopies().floor(version.number())).ifPresent(copies::add);
+        }
+        for (long number : copies) {
+            Optional<VersionManifest> manifest = fromDisk.manifest(number);
+            if (manifest.isPresent()
+                    && fromDisk.files().wholeCopyOf(manifest.get()).isPresent()) {
+                files.put(WholeCopies.fileOf(number), FileChecksum.of(disk.read(WholeCopies.fileOf(number))));
             }
         }
         return files;

@@ -25,6 +25,7 @@ record VersionListing(
         NavigableSet<Long> marks,
         NavigableSet<Long> manifests,
         NavigableSet<Long> witnesses,
+        NavigableSet<Long> wholeCopies,
         Set<ManifestPack> packs) {
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
@@ -35,9 +36,8 @@ record VersionListing(
                 expired.stream().anyMatch(name -> VersionHistory.RESTORING.equals(VersionHistory.EXPIRED + "/" + name)),
                 numbersAmong(expired.stream()),
                 numbersAmong(published.stream()),
-                numbersAmong(published.stream()
-                        .filter(name -> name.endsWith(VersionHistory.PUBLISHED))
-                        .map(name -> Strings.CS.removeEnd(name, VersionHistory.PUBLISHED))),
+                numbersBefore(VersionHistory.PUBLISHED, published),
+                numbersBefore(WholeCopies.SUFFIX, published),
                 published.stream()
                         .filter(name -> name.contains("-"))
                         .flatMap(name -> ManifestPack.named(VersionHistory.VERSIONS + "/" + name).stream())
@@ -52,6 +52,11 @@ record VersionListing(
         return names.filter(NUMBER.asMatchPredicate())
                 .map(Long::valueOf)
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static NavigableSet<Long> numbersBefore(String suffix, List<String> names) {
+        return numbersAmong(
+                names.stream().filter(name -> name.endsWith(suffix)).map(name -> Strings.CS.removeEnd(name, suffix)));
     }
 
     /** The largest of the packs that have the version. */
