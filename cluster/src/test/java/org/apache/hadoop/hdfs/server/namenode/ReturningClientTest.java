@@ -22,7 +22,7 @@ class ReturningClientTest extends NameNodePair {
     private boolean isStock;
 
     @Override
-    NameNode startNameNode(Configuration settings) throws Exception {
+    NameNode startNameNode(Configuration settings) throws IOException {
         return isStock ? new NameNode(settings) : super.startNameNode(settings);
     }
 
