@@ -138,7 +138,7 @@ class ValueLimitsTest {
         }
     }
 
-    /** Eight such calls would be folded into a literal of 50 MB. */
+    /** Most of these calls would be folded, into a literal of several megabytes. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesAShortChainFromALargeConstant(boolean isWrittenOut) {
@@ -163,7 +163,7 @@ class ValueLimitsTest {
 
     private static void assertHasNoLargeLiteral(Dataset<Row> query) {
         int length = query.queryExecution().optimizedPlan().toString().length();
-        assertTrue(length < 10_000_000, "The plan has %,d characters".formatted(length));
+        assertTrue(length < 3_000_000, "The plan has %,d characters".formatted(length));
     }
 
     @Test
