@@ -7,7 +7,7 @@
 **Cause.** Spark decodes 4,096 rows at once, and a column of a batch is one array. Row groups end by their encoded bytes, which say nothing of that.
 
 **Fix.** `BatchSizingReaders` lowers the batch of each split by the decoded sizes in its footer. A batch of average rows takes at most 8 MiB. One among thousands of long values that lie together takes at most 64 MiB.
-We mended the reader and not the writer, so stored tables and results gain too.
+We mended the reader and not the writer, so stored tables and results gain too, and so does the load of such a Parquet file, which had failed.
 
 **Test.** `LongValuesTest`.
 

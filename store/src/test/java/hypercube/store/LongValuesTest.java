@@ -36,6 +36,16 @@ class LongValuesTest {
                         .getLong(0));
     }
 
+    @Test
+    void aParquetFileWithMoreThanAnArrayOfThemCanBeLoaded(@TempDir Path folder) {
+        var it = Fixture.in(folder);
+        it.replace("t=" + it.parquet("SELECT concat(repeat('x', 540000), id) AS body FROM range(1000, 5100, 1, 1)"));
+
+        assertEquals(
+                4100L * 540_004,
+                it.spark().sql("SELECT sum(octet_length(body)) FROM t").first().getLong(0));
+    }
+
     private static int largestBatch(Fixture it, String columns) {
         var plan = it.spark()
                 .sql("SELECT %s FROM t".formatted(columns))

@@ -1,5 +1,6 @@
 package hypercube.store.input;
 
+import hypercube.store.table.BatchSizingReaders;
 import hypercube.store.table.VariantCheck;
 import java.io.Closeable;
 import java.io.IOException;
@@ -81,6 +82,7 @@ public final class CheckedParquetFormat extends ParquetFileFormat {
                     ParquetPageCheck.run(file, reader.hadoop().value().value());
                     checkShreddedVariants();
                     unchecked = reader.unchecked().apply(file);
+                    BatchSizingReaders.fitBatches(unchecked);
                 }
                 if (ahead == null && unchecked.hasNext()) {
                     ahead = checked(decode.apply(unchecked.next()));

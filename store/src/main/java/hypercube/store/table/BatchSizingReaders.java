@@ -1,6 +1,7 @@
 package hypercube.store.table;
 
 import java.util.List;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
@@ -9,6 +10,7 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
+import org.apache.spark.sql.execution.datasources.RecordReaderIterator;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetPartitionReaderFactory;
@@ -23,7 +25,7 @@ import scala.Option;
  * Spark's Parquet readers, which decode fewer rows at once where the values are long. Spark's batch has 4,096 rows whatever
  * their width, and one column of it must fit in an array.
  */
-final class BatchSizingReaders extends ParquetPartitionReaderFactory {
+public final class BatchSizingReaders extends ParquetPartitionReaderFactory {
     private static final long serialVersionUID = 1;
 
     /** For a batch of a row group's average rows. */
@@ -53,24 +55,25 @@ final class BatchSizingReaders extends ParquetPartitionReaderFactory {
         return sized(super.buildColumnarReader(file));
     }
 
-    /** Spark keeps the reader that it has opened last. Asking that one for the footer saves opening each file twice. */
-    private <T> PartitionReader<T> sized(PartitionReader<T> rows) {
-        try {
-            if (field(this, "parquetReaderCallback", "iter", "rowReader")
-                    instanceof VectorizedParquetRecordReader own) {
-                List<BlockMetaData> groups = ((ParquetFileReader) field(own, "reader", "reader")).getRowGroups();
-                var columns = (MessageType) field(own, "requestedSchema");
-                int capacity = (Integer) field(own, "capacity");
-                int fitting = groups.stream()
-                        .mapToInt(group -> batchRows(group, columns, capacity))
-                        .min()
-                        .orElse(capacity);
-                FieldUtils.writeField(own, "capacity", fitting, true);
-            }
-            return rows;
-        } catch (IllegalAccessException forbidden) {
-            throw new IllegalStateException(forbidden);
+    /** For the rows of a file that Spark's older interface has just opened. Its reader has the footer already. */
+    public static void fitBatches(Object rows) {
+        if (rows instanceof RecordReaderIterator<?>
+                && field(rows, "rowReader") instanceof VectorizedParquetRecordReader reader) {
+            List<BlockMetaData> groups = ((ParquetFileReader) field(reader, "reader", "reader")).getRowGroups();
+            var columns = (MessageType) field(reader, "requestedSchema");
+            int capacity = (Integer) field(reader, "capacity");
+            int fitting = groups.stream()
+                    .mapToInt(group -> batchRows(group, columns, capacity))
+                    .min()
+                    .orElse(capacity);
+            Failable.run(() -> FieldUtils.writeField(reader, "capacity", fitting, true));
         }
+    }
+
+    /** Spark keeps the reader that it has opened last. */
+    private <T> PartitionReader<T> sized(PartitionReader<T> rows) {
+        fitBatches(field(this, "parquetReaderCallback", "iter"));
+        return rows;
     }
 
     private static int batchRows(BlockMetaData group, MessageType columns, int capacity) {
@@ -82,10 +85,11 @@ final class BatchSizingReaders extends ParquetPartitionReaderFactory {
         return (int) Math.max(1, Math.min(capacity, fitting));
     }
 
-    private static Object field(Object owner, String... path) throws IllegalAccessException {
+    private static Object field(Object owner, String... path) {
         Object value = owner;
         for (String name : path) {
-            value = FieldUtils.readField(value, name, true);
+            Object holder = value;
+            value = Failable.get(() -> FieldUtils.readField(holder, name, true));
         }
         return value;
     }
