@@ -35,6 +35,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The bounds on computed values refused or broke queries that Spark answers](bounds-refuse-ordinary-queries.md)
 - [A wildcard character in a path multiplied a load's Parquet rows](bracket-in-path-multiplies-rows.md)
 - [`network_bytes` counted a broadcast before compression](broadcast-bytes-uncompressed.md)
+- [A `NOT IN` over millions of rows filled a gateway's heap](broadcast-fills-gateway.md)
 - [A join in place never ended after executors had arrived](broadcast-tasks-decline-for-ever.md)
 - [The rows of a layout's building that broke off were in no count](broken-building-not-counted.md)
 - [A broken fetch from a small mapper was paid from a budget that had no reserve for it](broken-fetch.md)

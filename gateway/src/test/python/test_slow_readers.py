@@ -149,6 +149,19 @@ def test_gathering_more_rows_than_the_heap_holds_is_refused(small_gateway: Gatew
     assert answer == (1,), "the gateway no longer answers"
 
 
+@pytest.mark.timeout(300)
+def test_a_broadcast_that_the_heap_cannot_hold_is_refused(small_gateway: Gateway) -> None:
+    spark = small_gateway.connect()
+    spark.client.set_retry_policies([])
+    not_in = "SELECT count(*) FROM range(10) WHERE nullif(id, 3) NOT IN (SELECT nullif(1000 * id, 1) FROM range(%d))"
+    hinted = f"SELECT /*+ BROADCAST(wide) */ max(text) FROM range({10**9}) LEFT JOIN ({WIDE % 30}) AS wide USING (id)"
+    for sql in (not_in % (20 * MANY), hinted):
+        with pytest.raises(SparkConnectGrpcException) as refusal:
+            spark.sql(sql).collect()
+        assert "OUT_OF_MEMORY" in str(refusal.value), sql
+    assert spark.sql(not_in % (2 * MANY)).first() == (8,)
+
+
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize("way", ["take", "tail"])
 def test_taking_more_rows_than_a_task_can_hold_is_refused(small_gateway: Gateway, way: str) -> None:

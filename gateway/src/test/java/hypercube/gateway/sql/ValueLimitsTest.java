@@ -138,13 +138,13 @@ class ValueLimitsTest {
         }
     }
 
-    /** Most of these calls would be folded, into a literal of several megabytes. */
+    /** These few calls would be folded into a literal of 6 MB. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesAShortChainFromALargeConstant(boolean isWrittenOut) {
         String constant = isWrittenOut ? "'%s'".formatted("x".repeat(200_000)) : "repeat('x', 200000)";
         var query = session.sql("SELECT s FROM (SELECT max(chr(id)) AS s, max(chr(id + 2)) AS z FROM range(120, 121)) "
-                + "WHERE s = %s AND %ss%s < z".formatted(constant, "hex(".repeat(8), ")".repeat(8)));
+                + "WHERE s = %s AND %ss%s < z".formatted(constant, "hex(".repeat(5), ")".repeat(5)));
         assertHasNoLargeLiteral(query);
         assertEquals(0, query.count());
     }

@@ -11,13 +11,15 @@ import org.apache.spark.sql.execution.window.WindowExec
 
 /**
  * Keeps the aggregate functions that hold all of a group's values, such as `collect_list`, from filling an executor's heap.
- * Spark does not manage that memory. See journal/decisions/bounding-groups-and-plans.md.
+ * Spark does not manage that memory. See journal/decisions/bounding-groups-and-plans.md. It also keeps a broadcast's table
+ * from filling the driver's.
  *
- * Name it before the join's extension. Spark then runs its rule last, once the vector operators have been chosen.
+ * Name it before the join's extension. Spark then runs its rules last, once the vector operators have been chosen.
  */
 class GroupLimitsExtension extends (SparkSessionExtensions => Unit) {
-  override def apply(extensions: SparkSessionExtensions): Unit = extensions.injectColumnar(_ =>
-    new ColumnarRule { override def postColumnarTransitions: Rule[SparkPlan] = MeterGrowingAggregates })
+  override def apply(extensions: SparkSessionExtensions): Unit =
+    for (rule <- Seq(MeterGrowingAggregates, BoundBroadcasts))
+      extensions.injectColumnar(_ => new ColumnarRule { override def postColumnarTransitions: Rule[SparkPlan] = rule })
 }
 
 private object MeterGrowingAggregates extends Rule[SparkPlan] {
