@@ -24,6 +24,7 @@ import analyst
 import engine
 
 FEEDS, WIDE_LOAD, WARM_UP = 4, 20, 20
+STORES = ["views", "versions", "expired"]
 CRC32C_POLYNOMIAL = 0x82F63B78
 
 
@@ -32,8 +33,8 @@ def add_options(command: argparse.ArgumentParser) -> None:
     command.add_argument("--versions", type=int, default=100_000)
     command.add_argument("--appends", type=int, default=40, help="timed appends to each store (default: 40)")
     command.add_argument("--changes", type=int, default=1000, help="between the looks at the heap (default: 1000)")
-    command.add_argument("--machines", type=int, help="let a local cluster take each store over; its heap is not measured")
-    command.add_argument("--stores", nargs="+", choices=["views", "versions", "expired"], default=["views", "versions", "expired"])
+    command.add_argument("--machines", type=int, help="let a local cluster take each store over, and skip the heap")
+    command.add_argument("--stores", nargs="+", choices=STORES, default=STORES)
     command.add_argument("--checkout", type=Path, default=engine.ROOT, help="the build to measure")
 
 
@@ -56,7 +57,8 @@ class Store:
         self.system.run("load", *(f"{table}={self.row}" for table in ("accounts", "merchants", "transfers")))
 
     def add_views(self) -> None:
-        self.system.shell(f"CREATE VIEW view_{n} AS SELECT x + {n} AS x FROM accounts" for n in range(self.options.views))
+        numbers = range(self.options.views)
+        self.system.shell(f"CREATE VIEW view_{n} AS SELECT x + {n} AS x FROM accounts" for n in numbers)
 
     def add_versions(self) -> None:
         folder = self.home / "store/versions"
@@ -177,4 +179,5 @@ def run(options: argparse.Namespace) -> None:
             store.remove()
         print(f"{name}: " + "; ".join(f"{what} {round(value, 3):,}" for what, value in figures.items()))
         appends[name] = figures["an append"]
-    print("An append, against a new store's: " + ", ".join(f"{name} {appends[name] / appends['new']:.2f}" for name in options.stores))
+    ratios = [f"{name} {appends[name] / appends['new']:.2f}" for name in options.stores]
+    print("An append, against a new store's: " + ", ".join(ratios))
