@@ -549,6 +549,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The dialect let bytes become SQL](sqlalchemy-literal-is-read-as-sql.md)
 - [The dialect made a day 20,521 days, and lost digits in `//`](sqlalchemy-miscomputes.md)
 - [A stage computed every group for a reader that wanted one](stage-ignores-its-readers-filter.md)
+- [With spare shards, a stage that was kept in place was exchanged after all](stage-in-place-loses-its-holders.md)
 - [Stored rows that could be computed again failed their query](stage-not-computed-again.md)
 - [A load into a restored store could not be read](stale-checksum-of-given-up-manifest.md)
 - [A user who may write nowhere believed a leader that lagged behind a standby](standby-is-ahead-of-its-leader.md)
@@ -556,6 +557,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The status suggested formatting a cluster that had data, and misnamed a safe mode](status-gives-wrong-advice.md)
 - [The status said ready while no query could run](status-ready-while-nothing-runs.md)
 - [The input that was said to stay was gathered into one task](staying-input-moves.md)
+- [A stock client's query that a fault had failed did not begin with its code](stock-client-gets-no-code-for-a-fault.md)
 - [A cancelled task's stop arrived late, and could cost its executor](stop-arrives-late.md)
 - [A gateway whose driver had stopped gave PySpark an error without a code](stopped-driver-has-no-code.md)
 - [An overwrite that the reserve stopped had deleted the previous result](stopped-overwrite-loses-result.md)

@@ -4,6 +4,7 @@ import json
 import logging
 
 import pytest
+from pyspark.errors import PySparkException
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -30,6 +31,11 @@ def test_a_query_runs_again_on_the_same_version(connect, table, start):
     report = json.loads(cursor.execute("CALL report()").fetchone()[0])
     assert [run["error"]["code"] for run in report["earlier_runs"]] == ["WORKERS_LOST"] * 2
     assert cursor.execute(f"SELECT n FROM {table}").fetchall() == []
+
+
+def test_a_stock_client_is_not_started_again_but_gets_the_code_first(open_gateway):
+    with pytest.raises(PySparkException, match=r"^\[WORKERS_LOST\]"):
+        open_gateway.connect().sql(f"SELECT {losses('stock', 1)} FROM range(0, 1, 1, 1)").collect()
 
 
 def test_a_change_runs_again_under_its_key(connect):

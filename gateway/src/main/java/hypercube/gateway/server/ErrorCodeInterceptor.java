@@ -22,7 +22,7 @@ import org.sparkproject.connect.protobuf.Message;
 
 /**
  * Sends a failure's code to a client that asks for it. The code is worked out here, where the exception still has its
- * type and its causes. Stock clients do not ask, and get Spark's own errors, unless the driver has stopped.
+ * type and its causes. Stock clients do not ask, and get Spark's own errors, unless a fault was the cause.
  */
 record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
     private static final int LONGEST_REASON = 1 << 16;
@@ -35,12 +35,19 @@ record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
         var coding = new SimpleForwardingServerCall<>(call) {
             @Override
             public void close(Status status, Metadata trailers) {
-                Optional<Throwable> thrown =
-                        status.isOk() || trailers.containsKey(RemoteFailure.CODE) || !asksForCode && !spark.isStopped()
-                                ? Optional.empty()
-                                : ConnectError.behind(status, trailers, Optional.ofNullable(session.get()));
-                thrown.ifPresentOrElse(
-                        failure -> fail(call, status, failure, asksForCode), () -> call.close(status, trailers));
+                Optional<Throwable> thrown = status.isOk() || trailers.containsKey(RemoteFailure.CODE)
+                        ? Optional.empty()
+                        : ConnectError.behind(status, trailers, Optional.ofNullable(session.get()));
+                if (asksForCode || spark.isStopped()) {
+                    thrown.ifPresentOrElse(
+                            failure -> fail(call, status, failure, asksForCode), () -> call.close(status, trailers));
+                } else {
+                    thrown.flatMap(failure -> uncodedFault(status, failure))
+                            .map(fault -> ConnectError.of(Status.INTERNAL, fault.exception()))
+                            .ifPresentOrElse(
+                                    coded -> call.close(coded.getStatus(), coded.getTrailers()),
+                                    () -> call.close(status, trailers));
+                }
             }
         };
         return new SimpleForwardingServerCallListener<>(next.startCall(coding, headers)) {
@@ -71,6 +78,15 @@ record ErrorCodeInterceptor(SparkContext spark) implements ServerInterceptor {
                 }
             }
         };
+    }
+
+    /** Lost workers or a gateway's refusal, which Spark has put into words of its own. */
+    private static Optional<CodedFailure> uncodedFault(Status status, Throwable thrown) {
+        return CodedFailure.statedBy(thrown)
+                .filter(CodedFailure::passing)
+                .or(() -> Optional.of(CodedFailure.of(thrown)).filter(CodedFailure::lostWorkers))
+                .filter(any -> CodedException.parse(String.valueOf(status.getDescription()))
+                        .isEmpty());
     }
 
     /** Spark breaks off whatever runs when it stops, also a load that has just been published. */
