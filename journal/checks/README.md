@@ -31,6 +31,8 @@ How the promises were tested, and what each check found.
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Lanes, double losses and crowds](lanes-and-crowds.md)
 - [Trying to break the last day's work](last-days-work.md)
+- [Three testers on the faster system](record-with-long-faults.md)
+- [A verdict on the other known faults](verdicts-on-known-faults.md)
 - [The warm-up, damaged copies and paused executors](warm-up-damage-and-pauses.md)
 - [The last check](last-check.md)
 - [Trying to break named nights, thresholds under `since` and second listings](named-nights-and-thresholds.md)

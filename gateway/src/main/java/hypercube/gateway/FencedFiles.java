@@ -2,6 +2,7 @@ package hypercube.gateway;
 
 import hypercube.store.version.WriterFence;
 import java.io.IOException;
+import java.net.URI;
 import java.util.Optional;
 import org.apache.commons.io.function.IOBiConsumer;
 import org.apache.commons.io.function.IOConsumer;
@@ -9,7 +10,7 @@ import org.apache.hadoop.fs.Path;
 
 /**
  * Keeps a gateway that has been replaced from changing users, nights and other small files behind its successor's back,
- * however long it was frozen between two steps. A file outside the store cannot be renamed through the fence, so its
+ * however long it was frozen between two steps. A file on another file system cannot be renamed through the fence, so its
  * change only looks for a successor first.
  */
 public final class FencedFiles {
@@ -52,7 +53,7 @@ public final class FencedFiles {
 
     private static void pass(Path file, IOConsumer<Optional<Path>> change) throws IOException {
         Optional<WriterFence> own = fence;
-        if (own.isPresent() && qualified(file).startsWith(qualified(own.get().root()) + "/")) {
+        if (own.isPresent() && systemOf(file).equals(systemOf(own.get().root()))) {
             own.get().pass(folder -> change.accept(folder.map(passage -> new Path(passage, "file"))));
         } else {
             requireNoSuccessor();
@@ -60,7 +61,7 @@ public final class FencedFiles {
         }
     }
 
-    private static String qualified(Path path) throws IOException {
-        return GatewayFiles.of(path).makeQualified(path).toString();
+    private static URI systemOf(Path path) throws IOException {
+        return GatewayFiles.of(path).getUri();
     }
 }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** This process is the gateway of epoch 1, and another takes over. */
 class FencedFilesTest {
@@ -82,16 +84,17 @@ class FencedFilesTest {
         assertFalse(Files.exists(folder.resolve("store/mark")) || Files.exists(folder.resolve("elsewhere")));
     }
 
-    @Test
-    void norDoesOneThatWasFrozenBeforeItsLastRename() throws IOException {
-        GatewayFiles.write(path("store/draft"), new byte[1]);
+    @ParameterizedTest
+    @ValueSource(strings = {"store/text", "beside-the-store"})
+    void norDoesOneThatWasFrozenBeforeItsLastRename(String name) throws IOException {
+        GatewayFiles.write(path("draft"), new byte[1]);
         assertThrows(
                 IOException.class,
-                () -> FencedFiles.moveIn(path("store/draft"), path("store/text"), (draft, file) -> {
+                () -> FencedFiles.moveIn(path("draft"), path(name), (draft, file) -> {
                     claim(2);
                     GatewayFiles.rename(draft, file);
                 }));
-        assertFalse(Files.exists(folder.resolve("store/text")));
+        assertFalse(Files.exists(folder.resolve(name)));
     }
 
     private WriterFence claim(long epoch) throws IOException {
