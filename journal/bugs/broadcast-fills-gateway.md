@@ -12,4 +12,4 @@
 
 **Cost.** A table between that bound and what the heap could have held is now refused.
 
-**What remains.** The bound is for each broadcast, so several large ones at once can still fill a gateway.
+**What remains.** The bound is for each broadcast, so several large ones at once can still fill a gateway. So can the compressed rows, which Spark gathers first, up to `spark.driver.maxResultSize`.

@@ -14,6 +14,7 @@ from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql.connect import proto
 
 from conftest import Gateway, running
+from known_issue import known_issue
 
 HEAP_MB, RESULT_MB = 600, 100
 
@@ -160,6 +161,19 @@ def test_a_broadcast_that_the_heap_cannot_hold_is_refused(small_gateway: Gateway
             spark.sql(sql).collect()
         assert "OUT_OF_MEMORY" in str(refusal.value), sql
     assert spark.sql(not_in % (2 * MANY)).first() == (8,)
+
+
+@pytest.mark.timeout(300)
+@known_issue("analyst-can-crash-gateway", fails_with="the gateway gathered it all")
+def test_so_is_one_whose_compressed_rows_it_cannot_hold(small_gateway: Gateway) -> None:
+    spark = small_gateway.connect()
+    spark.client.set_retry_policies([])
+    noise = ", ".join(f"xxhash64(id, {column})" for column in range(125))
+    wide = f"SELECT id, array({noise}) AS noise FROM range(0, {1500 * HEAP_MB}, 1, 30)"
+    sql = f"SELECT /*+ BROADCAST(wide) */ max(noise) FROM range({10**9}) LEFT JOIN ({wide}) AS wide USING (id)"
+    with pytest.raises(SparkConnectGrpcException) as refusal:
+        spark.sql(sql).collect()
+    assert "OUT_OF_MEMORY" in str(refusal.value), "the gateway gathered it all"
 
 
 @pytest.mark.timeout(600)
