@@ -1,7 +1,7 @@
 """What a change costs in a new store, among many tables, and after many versions.
 
-Each store begins with three tables. The views are made one by one. The versions are written as manifests that repeat the
-first one's tables. Every append is counted at the end.
+Each store begins with three tables. The views are made one by one. The versions are written as manifests that repeat
+the first one's tables. Every append is counted at the end.
 """
 
 import argparse
