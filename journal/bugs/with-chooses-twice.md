@@ -37,6 +37,9 @@ Another independent tester got 0 for 100 again on five executors, and wrong stor
 
 `ChoicesFromTablesTest`, `ChangesTest.twoSubqueriesOverOneViewGetTheSameChoice` with the test after it, and `ResultsTest.twoReadersGetTheSameChoiceAmongAResultsRows` have these.
 
+A new tester then found three faults in these fixes. In a view, `draw(1)` and `draw(2)` **gave the same rows**, since a function's body passed for the view's text; only that text counts now.
+A `DELETE` computed a column that neither subquery read, and failed; `CommonChoices` stores only the wanted columns, and no grouping that may fail. A sample, and a scalar subquery with too many rows, failed on rows that no reader wanted; both now get a guard.
+
 ## What is left
 
 A step is not shared if that might raise an error, or if it reads nothing of the store. That is the known issue `guarded-choice-made-twice`.

@@ -132,7 +132,13 @@ class ChoicesFromTablesTest {
                 WITH g AS (SELECT risk, sum(id / risk) AS ratio, count(*) AS n FROM acc GROUP BY risk)
                 SELECT count_if(ratio > 0), (SELECT sum(n) FROM g) FROM g WHERE risk > 0""", """
                 WITH top AS (SELECT id, 1 / (id - id) AS never FROM acc ORDER BY id LIMIT 9)
-                SELECT count(*) FROM top WHERE id < (SELECT max(id) FROM top)"""})
+                SELECT count(*) FROM top WHERE id < (SELECT max(id) FROM top)""", """
+                WITH s AS (FROM (SELECT risk, 100 / risk AS ratio FROM acc GROUP BY risk) TABLESAMPLE (100 PERCENT))
+                SELECT count(ratio), (SELECT count(*) FROM s) FROM s WHERE risk > 0""", """
+                WITH w AS (
+                  SELECT id, (SELECT pad FROM acc b WHERE b.risk = a.id ORDER BY id LIMIT 1) AS first,
+                    (SELECT pad FROM acc b WHERE b.risk = a.id) AS one FROM acc a)
+                SELECT count(one), (SELECT count(first) FROM w) FROM w WHERE id > 100"""})
     void noErrorIsRaisedThatSparkWouldNotMeet(String sql) {
         Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
     }

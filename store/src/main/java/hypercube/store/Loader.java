@@ -154,7 +154,9 @@ record Loader(VersionPublisher publisher) {
             for (String table : written.keySet()) {
                 SnapshotContents own = written.get(table);
                 Optional<SnapshotContents> old = appendedTo(load, table, tables);
-                SnapshotContents whole = old.isEmpty() ? own : append(load, table, old.get(), own, rescaler);
+                SnapshotContents whole = old.isEmpty()
+                        ? own.with(own.traits().madeIn(number))
+                        : append(load, table, old.get(), own, rescaler);
                 tables.put(table, publisher.write(transaction, whole, old.map(any -> tables.get(table)), number));
             }
             return true;

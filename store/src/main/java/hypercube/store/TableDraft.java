@@ -203,8 +203,7 @@ public final class TableDraft {
         }
         Optional<SnapshotContents> after = (effect == Effect.REPLACE ? replacement : before)
                 .map(table -> table.without(removed).followedBy(added))
-                .map(table ->
-                        removed.isEmpty() ? table : table.with(table.traits().updating(assigned, number)))
+                .map(table -> table.with(recorded(table.traits(), number)))
                 .map(table -> compaction.map(merged -> merged.applyTo(table)).orElse(table));
         if (after.isEmpty()) {
             tables.remove(name.toString());
@@ -219,6 +218,14 @@ public final class TableDraft {
 
     Optional<TableChangeSummary> summary() {
         return summary;
+    }
+
+    /** Adds what {@code since} cannot tell from the versions of the rows. */
+    private TableTraits recorded(TableTraits traits, long number) {
+        if (effect == Effect.REPLACE) {
+            return added.isEmpty() ? traits : traits.madeIn(number);
+        }
+        return removed.isEmpty() ? traits : traits.updating(assigned, number);
     }
 
     private void replace(Optional<SnapshotContents> table) {

@@ -274,6 +274,27 @@ class ChangesTest {
         assertEquals("[10]", rows("SELECT count(*) FROM t"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(id * 1D) AS total, 6 / day AS ratio FROM t GROUP BY day",
+                "1 AS total, 6 / day AS ratio FROM t LIMIT 99"
+            })
+    void thatComputesNoColumnThatNeitherReads(String view) {
+        rows("CREATE TEMP VIEW totals AS SELECT day, " + view);
+        rows(
+                "DELETE FROM t WHERE id IN (SELECT day FROM totals WHERE total > 0) AND id + 1 IN (SELECT day FROM totals)");
+        assertEquals("[10,2]", rows("SELECT count(*), min(id) FROM t"));
+    }
+
+    @Test
+    void norAGroupThatBothSkip() {
+        rows("CREATE TEMP VIEW totals AS SELECT day, sum(id * 1D) / day AS ratio FROM t GROUP BY day");
+        rows("DELETE FROM t WHERE id IN (SELECT day FROM totals WHERE day > 0 AND ratio > 0)"
+                + " AND id + 1 IN (SELECT day FROM totals WHERE day > 1 AND ratio > 1)");
+        assertEquals("[11,65]", rows("SELECT count(*), sum(id) FROM t"));
+    }
+
     @Test
     void soDoTwoReadersWithTheJoinTurnedOff() {
         session.conf().set("spark.hypercube.enabled", false);

@@ -113,6 +113,42 @@ class SinceChangedTablesTest {
         assertEquals("[1] [6]", news("SELECT src FROM pay WHERE dst IN (2, 8)"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM pay",
+                "TRUNCATE TABLE pay",
+                "CREATE OR REPLACE TABLE pay AS SELECT * FROM pay WHERE id > 1"
+            })
+    void norOnceNoRowOfTheVersionIsLeft(String change) {
+        session.sql(change);
+        session.sql("INSERT INTO pay VALUES (7, 1, 2, 'a')");
+        assertEquals("[1]", news("SELECT src FROM pay WHERE dst = 2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT pay.id, risk %s GROUP BY pay.id, risk HAVING risk > 80",
+                "SELECT pay.id, risk %s GROUP BY ROLLUP (pay.id, risk) HAVING risk > 80",
+                "SELECT * FROM (SELECT DISTINCT pay.id, risk %s) WHERE risk > 80",
+                "SELECT * FROM (SELECT 0, 0 AS risk UNION SELECT pay.id, risk %s) WHERE risk > 80",
+                "SELECT * FROM (SELECT pay.id, risk %s ORDER BY 1) WHERE risk > 80",
+                "SELECT * FROM since(TABLE(SELECT pay.id, risk %s WHERE risk > 80), %d)"
+            })
+    void aTestMayStandAboveTheTuples(String query) {
+        session.sql("UPDATE party SET risk = 85 WHERE id = 2");
+        assertEquals("[2,85]", news(query.formatted("FROM pay JOIN party ON src = party.id", since)));
+    }
+
+    @Test
+    void aColumnMayBeSelectedTwice() {
+        session.sql("INSERT INTO pay VALUES (7, 1, 5, 'a')");
+        assertEquals("[7,90,7]", news("SELECT pay.id, risk, pay.id " + RISKY));
+        session.sql("UPDATE party SET risk = 85 WHERE id = 2");
+        assertEquals("[2,85,2] [7,90,7]", news("SELECT pay.id, risk, pay.id " + RISKY));
+    }
+
     @Test
     void anUpdateOfAColumnThatIsOnlyShownMakesNoTupleNew() {
         session.sql("UPDATE pay SET memo = 'b'");

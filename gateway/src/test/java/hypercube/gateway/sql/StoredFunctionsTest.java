@@ -324,6 +324,16 @@ class StoredFunctionsTest {
     }
 
     @Test
+    void eachCallInAViewDrawsByItsOwnSeed() {
+        session.sql("CREATE OR REPLACE TABLE many AS FROM range(3000)");
+        session.sql(
+                "CREATE OR REPLACE FUNCTION ten(seed INT) RETURNS TABLE RETURN SELECT id FROM many ORDER BY rand(seed) LIMIT 10");
+        String both = "SELECT count(DISTINCT id) AS n FROM (FROM ten(1) UNION ALL FROM ten(2))";
+        session.sql("CREATE OR REPLACE TEMP VIEW drawn AS " + both);
+        assertEquals(firstColumn(both), firstColumn("FROM drawn"));
+    }
+
+    @Test
     void aTableFunctionTakesASubquery() {
         assertEquals(firstColumn("FROM paid_by(1)"), firstColumn("FROM paid_by((SELECT min(src) FROM pay))"));
         assertEquals(

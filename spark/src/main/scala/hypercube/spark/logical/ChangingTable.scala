@@ -5,8 +5,8 @@ import org.apache.spark.sql.connector.catalog.Table
 /** A table with [[RowOrigins]] that tells of the changes which its rows' versions do not show. */
 trait ChangingTable {
 
-  /** Whether it had rows in that version, and now has only later ones, which may be the same rows saved again. */
-  def wasReplacedAfter(version: Long): Boolean
+  /** The later version that replaced the rows which it had in that one, perhaps by the same again. Otherwise 0. */
+  def replacedAfter(version: Long): Long
 
   /** The columns to which a statement has assigned after that version, if any rows are that old. */
   def updatedAfter(version: Long): java.util.Set[String]

@@ -19,7 +19,7 @@ private object NeededColumns {
         case _: Union => read(child.output)
         case window: Window => needed ++ AttributeSet(window.windowExpressions.filter(needed.contains))
         case _: Filter | _: Join | _: Sort | _: GlobalLimit | _: LocalLimit => needed ++ plan.references
-        case _: SubqueryAlias | _: View => needed
+        case _: SubqueryAlias | _: View | _: Sample | _: Offset => needed
         case _ => child.outputSet
       }
       below(child, ofChild)

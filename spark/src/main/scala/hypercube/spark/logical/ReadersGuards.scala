@@ -30,7 +30,7 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
   private val keys = AttributeSet(step match {
     case aggregate: Aggregate => aggregate.aggregateExpressions.filter(aggregatesIn(_).isEmpty).map(_.toAttribute)
     case window: Window => window.partitionSpec.collect { case column: Attribute => column }
-    case _: Project | _: Distinct | _: SetOperation => step.output
+    case _: Project | _: Distinct | _: SetOperation | _: Sample => step.output
     case lateral: LateralJoin => lateral.left.output
     case distinct: Deduplicate => distinct.keys
     case _ => Nil
@@ -40,8 +40,7 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
 
   /** False if nothing may fail in the step, nor in anything that could become a reader's filter. */
   def mayBeNeededIn(query: LogicalPlan): Boolean = {
-    val all = AttributeSet(columns)
-    failingBefore(all).nonEmpty || failingAfter(all).nonEmpty || query
+    mayFailFor(AttributeSet(columns)) || query
       .collectWithSubqueries {
         case aggregate: Aggregate =>
           aggregate.groupingExpressions ++ aggregate.aggregateExpressions.filter(aggregatesIn(_).isEmpty)
@@ -99,6 +98,9 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
     readers.toSeq
   }
 
+  /** Whether anything may fail if these columns are computed for all groups. */
+  def mayFailFor(read: AttributeSet): Boolean = failingBefore(read).nonEmpty || failingAfter(read).nonEmpty
+
   /** What may fail on the way to these columns, up to their aggregate functions. */
   private def failingBefore(read: AttributeSet): Set[Expression] = known.getOrElseUpdate(
     read,
@@ -113,7 +115,7 @@ private[spark] final class ReadersGuards(step: LogicalPlan) {
           window.windowExpressions.filter(column => places.map(window.output).exists(_.exprId == column.exprId))
         case (other, _) => other.expressions
       }
-      .filter(canFail)
+      .filter(value => canFail(value) || value.exists(mayGiveSeveralRows))
       .toSet
   )
 
@@ -158,6 +160,10 @@ private[spark] object ReadersGuards {
     filter.references.size == 1 && isSafeAnywhere(filter)
 
   private def isSafeAnywhere(filter: Expression): Boolean = FlattenedJoins.isPlain(filter) && !canFail(filter)
+
+  private def mayGiveSeveralRows(value: Expression): Boolean = PartialFunction.cond(value) {
+    case scalar: ScalarSubquery => scalar.isCorrelated && scalar.plan.maxRows.forall(_ > 1)
+  }
 
   private def aggregatesIn(column: Expression): Seq[Expression] =
     column.collect { case function: AggregateExpression => function }

@@ -10,12 +10,17 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap
 object SinceMarks {
   private val Version = "hypercube.since.version"
   private val Unchanged = "hypercube.since.unchanged"
+  private val Replaced = "hypercube.since.replaced"
   private val Change = "hypercube.since.change"
 
-  /** The plan is right only while the table is not replaced, and these columns are not updated, after the version. */
-  def relyingOn(relation: DataSourceV2Relation, version: Long, columns: Set[String]): DataSourceV2Relation = {
+  /** The plan is right only while these columns are not updated after the version, and no other version replaces the table. */
+  def relyingOn(
+      relation: DataSourceV2Relation,
+      version: Long,
+      replaced: Long,
+      columns: Set[String]): DataSourceV2Relation = {
     val places = relation.output.indices.filter(place => columns(relation.output(place).name))
-    adding(relation, Version -> version.toString, Unchanged -> places.mkString(","))
+    adding(relation, Version -> version.toString, Replaced -> replaced.toString, Unchanged -> places.mkString(","))
   }
 
   /** Whether the table to which the relation is being bound has changed in a way that the plan does not allow for. */
@@ -23,7 +28,8 @@ object SinceMarks {
     Option(relation.options.get(Unchanged)).exists { places =>
       val version = relation.options.get(Version).toLong
       val columns = places.split(',').filter(_.nonEmpty).map(place => relation.output(place.toInt).name)
-      bound.wasReplacedAfter(version) || columns.exists(bound.updatedAfter(version).contains)
+      !Seq(0L, relation.options.get(Replaced).toLong).contains(bound.replacedAfter(version)) || columns.exists(
+        bound.updatedAfter(version).contains)
     }
 
   /** The relation is read for a comparison, because of a change such as "was replaced after version 7". */
@@ -34,7 +40,7 @@ object SinceMarks {
 
   /** They do not change which rows the relation has, as other options might. */
   def areAllOptionsOf(relation: DataSourceV2Relation): Boolean =
-    relation.options.keySet.asScala.subsetOf(Set(Version, Unchanged, Change))
+    relation.options.keySet.asScala.subsetOf(Set(Version, Unchanged, Replaced, Change))
 
   private def adding(relation: DataSourceV2Relation, options: (String, String)*): DataSourceV2Relation =
     relation.copy(options =

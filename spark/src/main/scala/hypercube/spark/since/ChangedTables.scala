@@ -16,27 +16,28 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap
  * version, and those in which a column that the plan tests was updated. The plan's old tuples must then be compared with
  * the [[earlier]] ones.
  */
-private final class ChangedTables(plan: LogicalPlan, version: Long) {
+private final class ChangedTables(plan: LogicalPlan, version: Long, testedAbove: AttributeSet) {
   import ChangedTables._
 
   private val reads = plan.collectWithSubqueries { case Changing(read, _) => read }
   private val tables =
     reads.distinctBy(_.table.name).collect { case Changing(read, source) => read.table.name -> source.current }.toMap
-  private val replaced = tables.filter { case (_, table) => table.wasReplacedAfter(version) }.keySet
-  private val tested = TestedColumns.in(plan)
+  private val replaced = tables.transform((_, table) => table.replacedAfter(version))
+  private val tested = TestedColumns.in(plan, testedAbove)
 
   def exist: Boolean = reads.exists(changeOf(_).isDefined)
 
-  /** All its rows count as old, and the comparison finds those that are not. */
-  def isReplaced(read: DataSourceV2Relation): Boolean = replaced(read.table.name)
+  /** The rows that replaced a table count as old, and the comparison finds those that are not. Later ones are new. */
+  def lastOldVersionOf(read: DataSourceV2Relation): Long = replaced.get(read.table.name).fold(version)(_.max(version))
+
+  private def isReplaced(read: DataSourceV2Relation): Boolean = replaced(read.table.name) > 0
 
   def updatedColumns: AttributeSet = AttributeSet(reads.flatMap(updatedIn))
 
   /** The plan, with marks that refuse it if it is run after a later change. */
-  def marked: LogicalPlan = plan.transformUpWithSubqueries {
-    case Changing(read, _) if !isReplaced(read) =>
-      val relied = if (changeOf(read).isDefined) Nil else read.output.filter(tested.contains)
-      SinceMarks.relyingOn(read, version, relied.map(_.name).toSet)
+  def marked: LogicalPlan = plan.transformUpWithSubqueries { case Changing(read, _) =>
+    val relied = if (changeOf(read).isDefined) Nil else read.output.filter(tested.contains)
+    SinceMarks.relyingOn(read, version, replaced(read.table.name), relied.map(_.name).toSet)
   }
 
   /** The plan's tuples in the version. The other tables give their old rows, which a layout may already have. */

@@ -11,19 +11,23 @@ import org.apache.spark.sql.catalyst.plans.logical._
 private final class NewAnswer(version: Long) {
   def of(query: LogicalPlan): LogicalPlan = {
     if (!TuplesByAge.readsVersions(query)) Since.refuse("it reads no table that has versions")
-    answer(query)
+    answer(query, AttributeSet.empty)
   }
 
-  private def answer(plan: LogicalPlan): LogicalPlan = plan match {
-    case _ if !TuplesByAge.readsVersions(plan) => LocalRelation(plan.output)
-    case step: UnaryNode if comesAfterTuples(step) && !sumsUp(step.child) && !isSorted(step.child) =>
-      requireClear(step)
-      step.withNewChildren(Seq(newTuples(step.child, step.references)))
-    case _ if sumsUp(plan) =>
-      requireClear(plan)
-      plan.mapChildren(answer)
-    case _ if isSorted(plan) => plan.mapChildren(answer)
-    case _ => newTuples(plan, plan.outputSet)
+  /** @param tested those of the plan's columns that the steps above test */
+  private def answer(plan: LogicalPlan, tested: AttributeSet): LogicalPlan = {
+    def testedBelow = TestedColumns.handedOn(plan, tested)
+    plan match {
+      case _ if !TuplesByAge.readsVersions(plan) => LocalRelation(plan.output)
+      case step: UnaryNode if comesAfterTuples(step) && !sumsUp(step.child) && !isSorted(step.child) =>
+        requireClear(step)
+        step.withNewChildren(Seq(newTuples(step.child, step.references, testedBelow)))
+      case _ if sumsUp(plan) =>
+        requireClear(plan)
+        plan.mapChildren(answer(_, testedBelow))
+      case _ if isSorted(plan) => plan.mapChildren(answer(_, testedBelow))
+      case _ => newTuples(plan, plan.outputSet, tested)
+    }
   }
 
   /** What a query draws for its rows, such as an alert's `uuid()`, is no part of the tuples that are compared. */
@@ -33,20 +37,20 @@ private final class NewAnswer(version: Long) {
   }
 
   /** @param read the columns that the steps above read. Another's update makes no tuple new, and it may be left out */
-  private def newTuples(plan: LogicalPlan, read: AttributeSet): LogicalPlan = {
-    val changed = new ChangedTables(plan, version)
-    val tuples = new TuplesByAge(version, changed.isReplaced)
+  private def newTuples(plan: LogicalPlan, read: AttributeSet, tested: AttributeSet): LogicalPlan = {
+    val changed = new ChangedTables(plan, version, tested)
+    val tuples = new TuplesByAge(changed.lastOldVersionOf)
     val marked = changed.marked
     val fresh = tuples.allFresh(marked)
     if (copiesAChoice(plan) || changed.exist && !plan.deterministic)
       Since.refuse("its tuples depend on chance, or on an arbitrary choice such as a LIMIT in a subquery")
     if (!changed.exist) fresh
-    else {
-      val columns = plan.output.filterNot((changed.updatedColumns -- read).contains)
-      val old = Project(columns, KnownRows.revealed(tuples.old(marked)))
-      val made = BagDifference.of(ExpandSince.renewed(old), ExpandSince.renewed(Project(columns, changed.earlier)))
-      Union(Project(columns, fresh), made)
-    }
+    else
+      TuplesByAge.withEachColumnOnce(plan.output.filterNot((changed.updatedColumns -- read).contains)) { columns =>
+        val old = Project(columns, KnownRows.revealed(tuples.old(marked)))
+        val made = BagDifference.of(ExpandSince.renewed(old), ExpandSince.renewed(Project(columns, changed.earlier)))
+        Union(Project(columns, fresh), made)
+      }
   }
 
   /** Each branch has its own copy of what is joined and looked up, and would choose for itself. */

@@ -15,9 +15,9 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  *
  * Every plan that is returned has the columns of the one that was given, with the same ids.
  *
- * @param isAllOld whether a table's rows count as old whatever their versions
+ * @param lastOldVersionOf a table's rows are new if a later version added them
  */
-private final class TuplesByAge(version: Long, isAllOld: DataSourceV2Relation => Boolean) {
+private final class TuplesByAge(lastOldVersionOf: DataSourceV2Relation => Long) {
   import TuplesByAge.{rowsOf => _, _}
 
   def allFresh(plan: LogicalPlan): LogicalPlan = united(fresh(plan), plan)
@@ -97,7 +97,7 @@ private final class TuplesByAge(version: Long, isAllOld: DataSourceV2Relation =>
   }
 
   private def rowsOf(table: DataSourceV2Relation, compare: Comparison): LogicalPlan =
-    TuplesByAge.rowsOf(table, compare, if (isAllOld(table)) Long.MaxValue else version)
+    TuplesByAge.rowsOf(table, compare, lastOldVersionOf(table))
 
   private def metByOld(witness: Expression): Expression = over(witness, old)
 
@@ -187,9 +187,16 @@ private object TuplesByAge {
 
   private def united(branches: Seq[LogicalPlan], like: LogicalPlan): LogicalPlan = branches match {
     case Seq() => LocalRelation(like.output)
-    case Seq(only) => only
-    case _ => Union(branches)
+    case Seq(one) => one
+    case _ => withEachColumnOnce(like.output)(columns => Union(branches.map(only(columns, _))))
   }
+
+  /** Spark cannot resolve a union whose branches have the same ids, and one of them twice. */
+  def withEachColumnOnce(columns: Seq[Attribute])(rows: Seq[Attribute] => LogicalPlan): LogicalPlan =
+    only(columns, rows(columns.distinctBy(_.exprId)))
+
+  private def only(columns: Seq[Attribute], rows: LogicalPlan): LogicalPlan =
+    if (columns.size == rows.output.size) rows else Project(columns, rows)
 
   private def refuse(step: LogicalPlan): Nothing = {
     val advice = "Put since(TABLE(...), V) around the part whose new tuples you mean"

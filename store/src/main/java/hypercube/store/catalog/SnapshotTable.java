@@ -93,12 +93,14 @@ record SnapshotTable(Store store, String name, Snapshot snapshot)
         return catalog.version().flatMap(read -> catalog.table(read, name)).orElse(this);
     }
 
-    /** It does not matter which statements replaced the rows. A version whose manifest is damaged may have had some. */
     @Override
-    public boolean wasReplacedAfter(long version) {
-        if (version == 0 || snapshot.rows() == 0 || hasRowsOf(version)) {
-            return false;
-        }
+    public long replacedAfter(long version) {
+        long made = contents().traits().madeIn();
+        return made > version && version > 0 && hasRowsOf(made) && mayHaveHadRowsIn(version) ? made : 0;
+    }
+
+    /** A version whose manifest is damaged may have had some. */
+    private boolean mayHaveHadRowsIn(long version) {
         try {
             Snapshot then = store.manifest(version).tables().get(name);
             return then != null && then.rows() > 0;

@@ -1,16 +1,17 @@
 package hypercube.store.catalog;
 
+import hypercube.spark.logical.CommonChoices;
 import hypercube.spark.logical.Materialized;
 import hypercube.spark.logical.PlanEquivalence;
 import hypercube.spark.logical.Repeatability;
 import hypercube.spark.logical.SharedSubplan;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
@@ -48,20 +49,25 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     private static final List<Class<?>> KEEP_ONE_SPELLING = List.of(Distinct.class, Intersect.class, Except.class);
 
     private final Predicate<LogicalPlan> isWanted;
+    private final UnaryOperator<LogicalPlan> rowsOf;
     private final Map<Object, SharedSubplan> stored = new HashMap<>();
 
-    private StoredSubqueries(Predicate<LogicalPlan> isWanted) {
+    private StoredSubqueries(Predicate<LogicalPlan> isWanted, UnaryOperator<LogicalPlan> rowsOf) {
         this.isWanted = isWanted;
+        this.rowsOf = rowsOf;
     }
 
     static LogicalPlan in(LogicalPlan plan) {
         if (!(plan instanceof ReplaceData)) {
             return plan;
         }
-        Set<Object> common = commonChoicesIn(plan);
-        LogicalPlan agreed = plan.transformDownWithSubqueries(
-                new StoredSubqueries(step -> isChoice(step) && common.contains(PlanEquivalence.key(step))));
-        var statement = (ReplaceData) agreed.transformDownWithSubqueries(new StoredSubqueries(isWholeIn(agreed)));
+        Map<Object, LogicalPlan> parts = new HashMap<>();
+        collect(plan, isWholeIn(plan), parts);
+        var common = new CommonChoices(plan, parts.values(), StoredSubqueries::isChoice);
+        LogicalPlan agreed =
+                plan.transformDownWithSubqueries(new StoredSubqueries(common::isToBeStored, common::rowsOf));
+        var statement = (ReplaceData)
+                agreed.transformDownWithSubqueries(new StoredSubqueries(isWholeIn(agreed), UnaryOperator.identity()));
         CorrelatedChoices.refuseIn(statement);
         return statement;
     }
@@ -74,7 +80,8 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
         SharedSubplan stage = stored.computeIfAbsent(
-                PlanEquivalence.key(plan), first -> new SharedSubplan(SparkSession.active(), plan, Option.empty()));
+                PlanEquivalence.key(plan),
+                first -> new SharedSubplan(SparkSession.active(), rowsOf.apply(plan), Option.empty()));
         return StandIn.of(plan, new Materialized(stage.plan().output(), stage).newInstance());
     }
 
@@ -84,20 +91,6 @@ final class StoredSubqueries extends AbstractPartialFunction<LogicalPlan, Logica
         return plan -> (plan instanceof SubqueryAlias || subqueries.contains(plan))
                 && stepsOf(plan).stream().anyMatch(StoredSubqueries::mayChoose)
                 && standsAlone(plan, stepsOf(plan));
-    }
-
-    /** The keys of the choices that lie in several parts, each of which would be a stage. */
-    private static Set<Object> commonChoicesIn(LogicalPlan statement) {
-        Map<Object, LogicalPlan> parts = new HashMap<>();
-        collect(statement, isWholeIn(statement), parts);
-        Set<Object> seen = new HashSet<>();
-        return parts.values().stream()
-                .flatMap(part -> stepsOf(part).stream()
-                        .filter(StoredSubqueries::isChoice)
-                        .map(step -> PlanEquivalence.key(step))
-                        .distinct())
-                .filter(key -> !seen.add(key))
-                .collect(Collectors.toSet());
     }
 
     private static void collect(LogicalPlan plan, Predicate<LogicalPlan> isPart, Map<Object, LogicalPlan> parts) {

@@ -17,14 +17,16 @@ import java.util.stream.Stream;
  * @param shared whether everybody may read it, though an analyst owns it
  * @param widened the columns that some files store in a narrower type
  * @param updated for each column to which an UPDATE or MERGE has assigned, the last version that did
+ * @param madeIn the version that made the table anew with rows; otherwise 0
  */
 public record TableTraits(
         String view,
         @JsonInclude(JsonInclude.Include.NON_NULL) FunctionDefinition function,
         boolean shared,
         Set<String> widened,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> updated) {
-    public static final TableTraits NONE = new TableTraits(null, null, false, Set.of(), Map.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> updated,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long madeIn) {
+    public static final TableTraits NONE = new TableTraits(null, null, false, Set.of(), Map.of(), 0);
 
     public TableTraits {
         updated = updated == null ? Map.of() : updated;
@@ -43,11 +45,11 @@ public record TableTraits(
     }
 
     public static TableTraits ofView(String query) {
-        return new TableTraits(query, null, false, Set.of(), Map.of());
+        return new TableTraits(query, null, false, Set.of(), Map.of(), 0);
     }
 
     public static TableTraits ofFunction(FunctionDefinition function) {
-        return new TableTraits(null, function, false, Set.of(), Map.of());
+        return new TableTraits(null, function, false, Set.of(), Map.of(), 0);
     }
 
     public Kind kind() {
@@ -63,18 +65,22 @@ public record TableTraits(
     }
 
     public TableTraits sharing(boolean isShared) {
-        return new TableTraits(view, function, isShared, widened, updated);
+        return new TableTraits(view, function, isShared, widened, updated, madeIn);
     }
 
     public TableTraits widening(Collection<String> columns) {
         Set<String> all = new TreeSet<>(widened);
         all.addAll(columns);
-        return new TableTraits(view, function, shared, all, updated);
+        return new TableTraits(view, function, shared, all, updated, madeIn);
     }
 
     public TableTraits updating(Collection<String> columns, long version) {
         Map<String, Long> all = new TreeMap<>(updated);
         columns.forEach(column -> all.put(column, version));
-        return new TableTraits(view, function, shared, widened, all);
+        return new TableTraits(view, function, shared, widened, all, madeIn);
+    }
+
+    public TableTraits madeIn(long version) {
+        return new TableTraits(view, function, shared, widened, updated, version);
     }
 }

@@ -80,6 +80,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     private val whole = inlined(written)
     private val usesOfShape = stepsOf(whole).filter(isCandidate(_, isStaged)).groupMapReduce(shapeOf)(_ => 1)(_ + _)
     private val keys = new IdentityHashMap[LogicalPlan, Option[Any]].asScala
+    private val viewTexts = stepsOf(whole).collect { case view: View => view.desc.viewText }.flatten.toSet
     private val numbers = mutable.Map.empty[Any, Int]
     private val areOverABlock = mutable.Map.empty[Any, Boolean]
 
@@ -133,7 +134,9 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
       // A projection that changes nothing has the key of the step below it, of which it is no second use.
       def isBelow(known: Any) = step.children.exists(_.exists(keyOf(_).contains(known)))
       if (!keys.contains(step))
-        keys(step) = Option.when(mayRepeat)(numbers.getOrElseUpdate(key(step), numbers.size)).filterNot(isBelow)
+        keys(step) = Option
+          .when(mayRepeat)(numbers.getOrElseUpdate(key(withSeedsByPlace(step, viewTexts)), numbers.size))
+          .filterNot(isBelow)
       keys(step)
     }
 
@@ -182,10 +185,17 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
       if (definitions.isEmpty) plan else WithCTE(body, definitions.values.toSeq)
     }
 
+    /** No filter passes a sample, but Spark computes a column only for the rows that a reader keeps. */
+    private def mayBeGuarded(step: LogicalPlan): Boolean = step match {
+      case _: Sample => !isOverABlock(step)
+      case _: GlobalLimit | _: Offset | _: WithCTE => false
+      case _: Distinct => chooses(step)
+      case _ => !isDraw(step)
+    }
+
     /** If Spark cannot optimise the query without the step, nothing is known of its readers. */
     private def mayNeedAGuard(plan: LogicalPlan, step: LogicalPlan, filtersEnter: Boolean): Boolean =
-      !picksRows(step) && !isDraw(step) && !step
-        .isInstanceOf[WithCTE] && (chooses(step) || !step.isInstanceOf[Distinct]) && {
+      mayBeGuarded(step) && {
         val (guards, query) = (new ReadersGuards(step), plan.find(!_.isInstanceOf[Command]).getOrElse(plan))
         guards.mayBeNeededIn(query) && Try(guards.readersIn(session)(replacing(query, keyOf(step).toSet)))
           .fold(_ => true, guards.areNeeded(_, filtersEnter))
@@ -216,20 +226,24 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession, query: ()
     val ids = step.collectWithSubqueries { case cte: CTERelationDef => cte.id }.distinct.sorted
     PlanEquivalence.key(
       MarkCopiedSubplans
-        .normalised(withNewColumnsForRollups(withSeedsByPlace(step)))
+        .normalised(withNewColumnsForRollups(step))
         .transformUpWithSubqueries {
           case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
           case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
         })
   }
 
-  /** Spark analyses the text of one of its views anew for each use, which gives its random functions other seeds. */
-  private def withSeedsByPlace(step: LogicalPlan): LogicalPlan =
+  /**
+   * Spark analyses the text of one of its views anew for each use, which gives its random functions other seeds. A function
+   * that the view calls has a text of its own, and draws for each call.
+   */
+  private def withSeedsByPlace(step: LogicalPlan, viewTexts: Set[String]): LogicalPlan =
     if (step.deterministic) step
     else
       step.transformUpWithSubqueries { case part =>
         part.transformExpressionsUp {
-          case draw: ExpressionWithRandomSeed if draw.origin.objectType.contains("VIEW") =>
+          case draw: ExpressionWithRandomSeed
+              if draw.origin.objectName.nonEmpty && draw.origin.sqlText.exists(viewTexts) =>
             val view = draw.origin.objectName.hashCode.toLong
             draw.withNewSeed((view << Integer.SIZE) + draw.origin.startIndex.getOrElse(0))
         }
