@@ -243,6 +243,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join's hidden equality with the outer row failed a sweep](hidden-equality-fails-a-sweep.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](hidden-name-in-brackets.md)
+- [An overwrite of a Hive table at a given path appended](hive-overwrite-appends.md)
 - [Iceberg could not read a snapshot with a BOOLEAN, a VARIANT or a VOID](iceberg-cannot-read-snapshot.md)
 - [A resumed night lost the pin of an Iceberg table that is read by its path](iceberg-path-loses-pin.md)
 - [Iceberg's upkeep deleted the store's files](iceberg-upkeep-deletes-files.md)

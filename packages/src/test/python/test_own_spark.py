@@ -290,6 +290,26 @@ def test_a_write_has_the_safe_committer_unless_the_site_chose_one(installed: Pat
     subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
 
 
+def test_an_overwrite_of_a_hive_table_at_a_given_path_keeps_no_old_row(installed: Path, tmp_path: Path) -> None:
+    script = """
+        import os, hypercube, pyspark.sql
+        builder = pyspark.sql.SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false")
+        builder = builder.enableHiveSupport().config("hive.exec.dynamic.partition.mode", "nonstrict")
+        spark = hypercube.configure(builder).getOrCreate()
+        for name, form, partitions in ("a", "textfile", []), ("b", "parquet", []), ("c", "textfile", ["day"]):
+            for first in 0, 10, 20:
+                rows = spark.range(first, first + 2).selectExpr("int(id % 2) AS day", "id")
+                write = rows.write.format("hive").option("fileFormat", form).option("path", os.path.abspath(name))
+                write.saveAsTable(name, mode="overwrite", partitionBy=partitions or None)
+                found = sorted((row.id, row.day) for row in spark.table(name).collect())
+                assert found == [(first, 0), (first + 1, 1)], (name, found)
+                if first == 10:
+                    spark.sql(f"DROP TABLE {name}")
+        assert len(spark.catalog.listTables()) == 3
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, check=True)
+
+
 def test_an_rdds_random_split_reads_sorted_partitions(installed: Path, tmp_path: Path) -> None:
     script = """
         import hypercube, pyspark.sql

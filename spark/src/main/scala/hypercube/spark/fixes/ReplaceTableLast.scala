@@ -4,8 +4,9 @@ import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.TableIdentifier
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{InsertIntoStatement, LocalRelation, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.command.{
   CreateDataSourceTableAsSelectCommand,
@@ -29,7 +30,10 @@ private[fixes] final class ReplaceTableLast(session: SparkSession) extends Rule[
     case _ if !SparkFixesExtension.appliesTo(plan) => plan
     case SaveAsTable(table, SaveMode.Overwrite, query) if isOfFiles(table) =>
       val isUnsettled = swapOf(table).recover().nonEmpty
-      if (isUnsettled || isTable(table.identifier)) ReplaceFileTableCommand(table, query) else plan
+      val isFree = !session.sessionState.catalog.tableExists(table.identifier)
+      if (isUnsettled || isTable(table.identifier) || isFree && ReplaceFileTableCommand.keepsOldFiles(table))
+        ReplaceFileTableCommand(table, query)
+      else plan
     case SaveAsTable(table, _, _) => afterRecovery(table, plan)
     case create: CreateDataSourceTableAsSelectCommand => afterRecovery(create.table, plan)
     case create: CreateDataSourceTableCommand => afterRecovery(create.table, plan)
@@ -68,13 +72,29 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
     val catalog = session.sessionState.catalog
     val name = catalog.qualifyIdentifier(table.identifier)
     val swap = new TableSwap(catalog, name)
-    def write(draft: TableIdentifier): Unit = session.sessionState
-      .executePlan(CreateTable(table.copy(identifier = draft), SaveMode.Overwrite, Some(query)))
-      .assertCommandExecuted()
+    def carryOut(plan: LogicalPlan): Unit = session.sessionState.executePlan(plan).assertCommandExecuted()
+    def write(draft: TableIdentifier): Unit = {
+      def creation(rows: LogicalPlan) = CreateTable(table.copy(identifier = draft), SaveMode.Overwrite, Some(rows))
+      if (!ReplaceFileTableCommand.keepsOldFiles(table)) carryOut(creation(query))
+      else {
+        carryOut(creation(LocalRelation(query.output)))
+        val target = UnresolvedRelation(draft.nameParts)
+        carryOut(
+          InsertIntoStatement(
+            target,
+            Map.empty,
+            Nil,
+            query,
+            overwrite = true,
+            ifPartitionNotExists = false,
+            byName = true))
+      }
+    }
 
     for (location <- table.storage.locationUri) refuseToRead(session, name, new Path(location))
     swap.recover() match {
       case Some(crashed) => swap.repeat(crashed, write)
+      case None if !catalog.tableExists(name) => swap.create(write)
       case None if mayShareFolder(session, catalog.getTableMetadata(name)) => swap.replaceInPlace(write)
       case None => swap.replace(write)
     }
@@ -115,4 +135,10 @@ final case class ReplaceFileTableCommand(table: CatalogTable, query: LogicalPlan
       // An external table's folder may have another spelling, or a partition elsewhere.
       old.tableType != CatalogTableType.MANAGED
     }
+}
+
+private[fixes] object ReplaceFileTableCommand {
+
+  /** Spark fills a new table of Hive's format by an append, whatever its folder holds. */
+  def keepsOldFiles(table: CatalogTable): Boolean = DDLUtils.isHiveTable(table) && table.storage.locationUri.nonEmpty
 }

@@ -42,8 +42,11 @@ private[fixes] final class TableSwap(catalog: SessionCatalog, table: TableIdenti
     whileAside(names.unsettled)(create(names.draft, write))
   }
 
+  /** For a name that is free. */
+  def create(write: TableIdentifier => Unit): Unit = create(namesWith(newSuffix()).draft, write)
+
   def repeat(crashed: Names, write: TableIdentifier => Unit): Unit = {
-    create(namesWith(newSuffix()).draft, write)
+    create(write)
     Seq(crashed.draft, crashed.unsettled).foreach(drop)
   }
 
