@@ -24,8 +24,8 @@ The plain triangle shuffled exactly its estimate both times, and its busiest wor
 
 ## The answers
 
-**No checked answer was wrong.** 195 whole results were copied from each run, and the two runs agree in all of them. 160 of them equal DuckDB's answers as multisets, among them all 20 layered hunts.
-DuckDB did not finish the other 35 in the time that we had, among them both unfiltered triangles, and the records name them. One analyst's five results were not copied, since one has over 100,000 rows.
+**No checked answer was wrong.** 195 whole results were copied from each run, and the two runs agree in all of them. 177 of them equal DuckDB's answers as multisets, among them all 20 layered hunts and both triangles.
+DuckDB did not finish the other 18 in the time that we had, and the records name them. One analyst's five results were not copied, since one has over 100,000 rows.
 The plain triangle's count, 6,252,551, is also that of the earlier runs on 250 machines.
 
 ## The limit
