@@ -53,3 +53,4 @@ How the promises were tested, and what each check found.
 - [Striking the spare shards](striking-the-spares.md)
 - [A verdict on each known way to lose data](verdicts-on-known-losses.md)
 - [A verdict on the known wrong answers in SQL](verdicts-on-known-wrong-answers.md)
+- [A second reading of changed tests](second-reading-of-changed-tests.md)
