@@ -1,7 +1,6 @@
 package hypercube.spark.fixes
 
-import scala.collection.mutable
-
+import hypercube.spark.logical.FlattenedJoins
 import org.apache.spark.sql.catalyst.expressions.{And, EqualNullSafe, EqualTo, ExprId, Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -9,7 +8,8 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{AND, OUTER_REFERENCE, PL
 
 /**
  * Spark's optimiser joins a condition's terms into a chain, and then takes cubic time over it: minutes for 2,500 terms. In so
- * long a condition, this hides each long run of terms over one input as one term. They keep their order.
+ * long a condition, this hides each long run of terms over the same columns as one term. That is pushed down and inferred
+ * wherever each of them would be, so it guards what they would. Only terms that cannot fail change their order.
  */
 private object BundleLongConjunctions extends Rule[LogicalPlan] with PredicateHelper {
   private val MostLooseTerms = 400
@@ -19,35 +19,33 @@ private object BundleLongConjunctions extends Rule[LogicalPlan] with PredicateHe
     if (!SparkFixesExtension.appliesTo(plan)) plan
     else
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(AND)) {
-        case step @ (_: Filter | _: Join) if step.resolved => step.mapExpressions(bundled(_, step))
+        case step @ (_: Filter | _: Join) if step.resolved => step.mapExpressions(bundled)
       }
 
-  private def bundled(condition: Expression, step: LogicalPlan): Expression = {
-    val terms = splitConjunctivePredicates(condition)
+  private def bundled(condition: Expression): Expression = {
+    val terms = splitConjunctivePredicates(condition).toVector
     if (terms.sizeIs <= MostLooseTerms) condition
-    else
-      buildBalancedPredicate(
-        runsOf(terms, step).flatMap { run =>
-          if (run.sizeIs < ShortestBundle) run else Seq(Opaque(buildBalancedPredicate(run, And)))
-        },
-        And)
-  }
-
-  /** The terms of a run can be pushed down to the same step. */
-  private def runsOf(terms: Seq[Expression], step: LogicalPlan): Seq[Seq[Expression]] = {
-    val steps = step.collect { case below => below }
-    val lowestByColumns = mutable.Map.empty[Set[ExprId], Int]
-    def lowestFor(term: Expression): Int = lowestByColumns.getOrElseUpdate(
-      term.references.iterator.map(_.exprId).toSet,
-      steps.lastIndexWhere(below => term.references.subsetOf(below.outputSet)))
-    val places = terms.toVector.map(term => term -> Option.when(canHide(term))(lowestFor(term)))
-    Seq.unfold(places) { rest =>
-      rest.headOption.map { case (_, place) =>
-        val (run, later) = rest.splitAt(if (place.isEmpty) 1 else rest.segmentLength(_._2 == place))
-        run.map(_._1) -> later
+    else {
+      val sorted = runsOf(terms)(term => Option.when(FlattenedJoins.cannotFail(term))(())).flatMap { harmless =>
+        val byColumns = harmless.groupBy(columnsOf)
+        harmless.map(columnsOf).distinct.flatMap(byColumns)
       }
+      val bundles = runsOf(sorted)(term => Option.when(canHide(term))(columnsOf(term))).flatMap { run =>
+        if (run.sizeIs < ShortestBundle) run else Seq(Opaque(buildBalancedPredicate(run, And)))
+      }
+      buildBalancedPredicate(bundles, And)
     }
   }
+
+  private def columnsOf(term: Expression): Set[ExprId] = term.references.iterator.map(_.exprId).toSet
+
+  /** Neighbours with the same kind. A term that has none is a run by itself. */
+  private def runsOf(terms: Vector[Expression])(kindOf: Expression => Option[Any]): Vector[Vector[Expression]] =
+    Vector.unfold(terms) { rest =>
+      rest.headOption.map(kindOf).map { kind =>
+        rest.splitAt(if (kind.isEmpty) 1 else rest.segmentLength(kindOf(_) == kind))
+      }
+    }
 
   /** An equality may be a join's key, and Spark must rewrite the others. */
   private def canHide(term: Expression): Boolean =
