@@ -140,17 +140,17 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
 
     @Override
     public StructType parseRoutineParam(String sql) throws ParseException {
-        return limited().parseRoutineParam(sql);
+        return limited().parseRoutineParam(NestingGuard.checked(sql));
     }
 
     @Override
     public StructType parseTableSchema(String sql) throws ParseException {
-        return limited().parseTableSchema(sql);
+        return limited().parseTableSchema(NestingGuard.checked(sql));
     }
 
     @Override
     public DataType parseDataType(String sql) throws ParseException {
-        return limited().parseDataType(sql);
+        return limited().parseDataType(NestingGuard.checked(sql));
     }
 
     /** @param others the parameters that are not swept, ready to be pasted */
@@ -169,7 +169,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     }
 
     private String withVariables(String sql) {
-        return new TextVariables(session).pasteInto(sql);
+        return NestingGuard.checked(new TextVariables(session).pasteInto(sql));
     }
 
     /** Spark finds the markers with its own grammar, which has no {@link SinceClause}. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
@@ -190,6 +191,19 @@ class ValueLimitsTest {
 
         assertEquals(expected, query.as(Encoders.LONG()).collectAsList());
         assertEquals(expected, query.as(Encoders.LONG()).javaRDD().collect());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"%s, (, 1, )", "%s, 'CASE WHEN true THEN ', 1, ' END'", "CAST(NULL AS %s), ARRAY<, INT, >"})
+    void textThatIsNestedTooDeeplyIsRefusedBeforeItIsParsed(
+            String around, String opening, String core, String closing) {
+        IntFunction<String> nested = levels -> around.formatted(opening.repeat(levels) + core + closing.repeat(levels));
+
+        var failure = failureOf("SELECT " + nested.apply(1001));
+        assertEquals(ErrorCode.BAD_SQL, failure.code());
+        assertTrue(failure.message().contains("1,000 levels"), failure.message());
+        String sideBySide = (nested.apply(2) + ", ").repeat(600) + "'%s'".formatted(opening.repeat(1001));
+        assertEquals(601, session.sql("SELECT " + sideBySide).columns().length);
     }
 
     @Test
