@@ -21,11 +21,12 @@ BLOCK_LINE = re.compile(r"Estimate: (\d[\d,]*) rows shuffled\b")
 TOTAL_LINE = re.compile(r"Estimate in all: (?:at most )?(\d[\d,]*) rows shuffled\b")
 MOVING_LINE = re.compile(rf" *\d+% (?:{'|'.join(MOVING)})\b")
 FAILOVER_LINE = re.compile(r"Lost the gateway\b")
+RESTART_LINE = re.compile(r"Run \d+ failed, and the next has a new estimate: (.*)")
 
 
 @dataclasses.dataclass
 class Printout:
-    """What the command line printed about one attempt at a query. Each gateway that it tries is another attempt.
+    """What the command line printed about one attempt at a query. Each gateway or run is another attempt.
 
     `blocks` has each block's estimate with the time at which it was printed. `total` is the figure that binds: the one
     block's estimate, or else a total that was printed once, before any block's.
@@ -41,7 +42,7 @@ def printouts(query):
     attempts = [Printout()]
     for printed_at, line in query.reply.get("printed", []):
         attempt = attempts[-1]
-        if FAILOVER_LINE.match(line):
+        if FAILOVER_LINE.match(line) or RESTART_LINE.match(line):
             attempts.append(Printout())
         elif found := BLOCK_LINE.match(line):
             attempt.blocks.append((figure(found), printed_at))

@@ -3,7 +3,7 @@
 import math
 
 import workload
-from checker.estimates import night_runs
+from checker.estimates import RESTART_LINE, night_runs
 
 
 def reason(request):
@@ -15,12 +15,19 @@ def cluster_faults(case, began, ended):
     return [fault for fault in case.history.faults_between(began, ended) if fault.costs != "client"]
 
 
+def earlier_runs(request):
+    """Why the command line started it again. That mends the request, and excuses no run."""
+    return RESTART_LINE.findall(request.reply.get("notes", ""))
+
+
 def failures(case):
     """Whatever the cluster did not complete, as (kind, label, reason, the faults at the time)."""
     for request in case.history.requests:
         is_own_fault = request.kind == "unruly" or request.kind == "night" and workload.did_all_that_can_be_done(request)
         if request.outcome not in ("complete", "killed", "hung") and not is_own_fault:
             yield request.kind, request, reason(request), cluster_faults(case, request.began, request.ended)
+        for why in [] if is_own_fault else earlier_runs(request):
+            yield request.kind, request, why, cluster_faults(case, request.began, request.ended)
     for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
         if run.get("error") and not any(fault.costs == "client" for fault in faults):
@@ -47,9 +54,10 @@ def gateways_of(request):
 def failed_queries(case):
     """As (label, reason, its gateways if they are known, when it began, the faults at the time)."""
     for request in case.history.of("query"):
-        if request.outcome not in ("complete", "killed", "hung"):
+        last = [reason(request)] if request.outcome not in ("complete", "killed", "hung") else []
+        for why in earlier_runs(request) + last:
             faults = cluster_faults(case, request.began, request.ended)
-            yield request, reason(request), gateways_of(request), request.began, faults
+            yield request, why, gateways_of(request), request.began, faults
     for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
         if run.get("error"):

@@ -15,5 +15,6 @@ The gateway could have looped by itself. A stock client would then have moved ro
 The driver had promised never to send a statement twice. It still never does so in doubt, but row D1 of the promises now has this exception.
 
 **Test.** `RemoteCommandsTest.aQueryThatLosesItsWorkersRunsAgainOnTheSameVersion` and `test_restarts.py`. The checker's `the_command_line_starts_a_query_again` holds every record to it.
+A second reader saw that a restart would hide a run which one loss had failed, so the checker counts every earlier run as a failure too.
 
 **Cost.** A query that itself kills executors can do so in six runs, as in a night. A load is not started again, since its upload may be gone.

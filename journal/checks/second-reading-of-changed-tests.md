@@ -4,7 +4,7 @@ An independent reader compared each changed test with the one that it replaced, 
 
 | Test | As strict? | What is no longer checked | The smallest way back |
 |---|---|---|---|
-| The fault checker, since queries start again (`779c9d3a`) | **No** | It does not read `earlier_runs`. A query of `./hypercube` that one lost worker fails, and whose second run ends, passes P37, P38 and P39 | Count those runs in `failures` and `failed_queries`, as a night's are |
+| The fault checker, since queries start again (`779c9d3a`) | Not at first. Since mended | It did not read `earlier_runs`. A query of `./hypercube` that one lost worker fails, and whose second run ends, passed P37, P38 and P39 | Done: `failures` and `failed_queries` count those runs, with a self-test |
 | Promise D1 (`779c9d3a`) | Weaker by design | The driver may send a statement again after lost workers. `test_restarts.py` holds the version, the key and the six runs | None needed |
 | `SinceFuzzTest` | **No**, though its oracle is | A history with both `UPDATE` and `DELETE`, and an update of `amount` | One seed that draws from the three old statements |
 | `ReplacedTablesTest` | **No** | The notes after an `UPDATE`, and for a table made after a version that has expired | One case of each |
