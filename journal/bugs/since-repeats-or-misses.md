@@ -17,6 +17,7 @@
 | Find | Cause | Fix |
 |---|---|---|
 | **An appended transfer was missed** once a `DELETE` had taken the last row of V, or after a reload | We had guessed a replacement from the rows' versions, and compared all of that table's rows. A deleted tuple then cancelled the appended one | The snapshot names the version that replaced it, and later rows are new |
+| **A reloaded table's new row was missed** if its selected values were those of an old one, and an update repeated the alerts that show an updated column | Tuples were compared by their selected values | `RowDigests` has them carry their rows' digests |
 | A test of an updated column in a `HAVING`, or above a `DISTINCT`, `UNION` or sort, was not seen | Only the steps that make the tuples were searched | The tested columns are handed down from the top |
 | `since` inside `--since` was refused after an update | The outer one met the table as of V | It takes the inner one's tuples as new |
 | A column that is selected twice gave an internal error, also before this fix | Spark could not resolve the union of the branches | They have each column once |

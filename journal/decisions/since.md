@@ -109,4 +109,6 @@ The versions of rows say nothing of [a tuple that an update makes, or that a rel
 
 Only the changed tables are read as of V. The others give their old rows, which the layout has. The choice is made during analysis, so a relation carries what the plan relies on, and binding it to a version in which that no longer holds fails.
 
-Rows have no identity. So a ring whose corrected amount is both tested and shown comes again, with that amount. A `DELETE` and a rollback still make nothing new: retention would otherwise turn old payments into "first" ones, and a rollback brings back what has been reported.
+Rows have no identity, and we first compared tuples by their selected values. A tester showed that this drops a reloaded table's new transfer if its payer had another in V, and repeats every alert that shows an updated column.
+So each tuple now carries a digest of its rows: of all columns of a reloaded table, and of those that no update has touched. The price is that a reloaded row with any changed value is new, as it was before.
+ A `DELETE` and a rollback still make nothing new: retention would otherwise turn old payments into "first" ones, and a rollback brings back what has been reported.

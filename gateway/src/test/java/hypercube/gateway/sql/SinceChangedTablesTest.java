@@ -69,11 +69,27 @@ class SinceChangedTablesTest {
     }
 
     @Test
-    void aReloadedTableIsComparedByTheColumnsThatTheQueryShows() {
-        session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1L, 95, 'x'), (2L, 85, 'y') v(id, risk, city)");
+    void aReloadedRowIsNewIfAnyOfItsValuesIs() {
+        session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1L, 90), (2L, 85) v(id, risk)");
         session.sql("INSERT INTO pay VALUES (7, 1, 5, 'a')");
         assertEquals("[2] [7]", news(PAYMENTS));
-        assertEquals("[1,x] [2,y]", news("SELECT id, city FROM party"));
+        session.sql("CREATE OR REPLACE TABLE pay AS FROM VALUES (2, 2, 3, 'a'), (8, 1, 2, 'a') v(id, src, dst, memo)");
+        assertEquals("[1]", news("SELECT src FROM pay"));
+        assertEquals("[1]", news("SELECT src FROM pay WHERE dst = 2 UNION ALL SELECT src FROM pay WHERE dst = 3"));
+        session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1, 90, 'x') v(id, risk, city)");
+        assertEquals("[1,x]", news("SELECT id, city FROM party"));
+    }
+
+    @Test
+    void anOldTupleDoesNotComeAgainForTheValuesThatItShows() {
+        session.sql("UPDATE party SET risk = risk + IF(id = 3, 0, 75)");
+        assertEquals("[2,86]", news("SELECT pay.id, risk + 1 " + RISKY));
+        session.sql("UPDATE pay SET memo = 'b', dst = IF(id = 6, 4, dst)");
+        assertEquals("[4,b]", news(RINGS.replace("SELECT a.id", "SELECT a.id, b.memo")));
+        assertEquals(
+                "[456]",
+                news(
+                        "SELECT array_join(accounts, '') FROM rings(TABLE(pay), 'src', 'dst', 3, 3, through => TABLE(VALUES (1), (4)))"));
     }
 
     @Test
@@ -147,6 +163,13 @@ class SinceChangedTablesTest {
         assertEquals("[7,90,7]", news("SELECT pay.id, risk, pay.id " + RISKY));
         session.sql("UPDATE party SET risk = 85 WHERE id = 2");
         assertEquals("[2,85,2] [7,90,7]", news("SELECT pay.id, risk, pay.id " + RISKY));
+    }
+
+    @Test
+    void aTableThatWasMadeAfterAnExpiredVersionIsNotCompared() {
+        session.sql("CREATE OR REPLACE TABLE later AS FROM range(2)");
+        session.sql("CALL expire(keep => 1)");
+        assertEquals("[0] [1]", news("FROM later"));
     }
 
     @Test

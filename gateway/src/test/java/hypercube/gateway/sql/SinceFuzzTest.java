@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,7 +60,7 @@ class SinceFuzzTest {
             model = duckDb;
             tell(
                     "SET threads = 1; SET disabled_optimizers = 'common_subplan'; CREATE SCHEMA now; CREATE SCHEMA was; CREATE SCHEMA earlier");
-            for (long seed : LongStream.range(first, first + Long.getLong("since.seeds", 4))
+            for (long seed : LongStream.range(first, first + Long.getLong("since.seeds", 5))
                     .toArray()) {
                 check(seed);
                 System.out.println("Seed " + seed + ": " + tally);
@@ -95,7 +97,8 @@ class SinceFuzzTest {
             }
         }
         long since = loaded - random.nextInt(2) + random.nextInt((int) (version - loaded) / 2 + 1);
-        var queries = Stream.generate(new SinceQueries(seed, Boolean.getBoolean("since.inner"))::next)
+        var queries = Stream.generate(new SinceQueries(
+                        seed, Boolean.getBoolean("since.inner") || isMixed(seed), updatesRows(seed))::next)
                 .limit(QUERIES_PER_SEED)
                 .toList();
         hunt(seed, since, version, queries);
@@ -148,8 +151,17 @@ class SinceFuzzTest {
         for (String schema : List.of("now", "was", "earlier")) {
             tell("USE %s; CREATE OR REPLACE TABLE result AS %s".formatted(schema, query.tuples()));
         }
-        String tuples = "(FROM now.result EXCEPT ALL FROM was.result) UNION ALL "
-                + "((FROM now.result INTERSECT ALL FROM was.result) EXCEPT ALL FROM earlier.result)";
+        String tuples = "FROM now.result EXCEPT ALL FROM was.result";
+        if (updatesRows(seed)) {
+            String sameRows = Pattern.compile("AS (id\\d)")
+                    .matcher(query.tuples())
+                    .results()
+                    .map(id -> "o.%1$s IS NOT DISTINCT FROM e.%1$s".formatted(id.group(1)))
+                    .collect(Collectors.joining(" AND "));
+            tuples = """
+                    (%s) UNION ALL
+                    (FROM (FROM now.result INTERSECT ALL FROM was.result) o ANTI JOIN earlier.result e ON %s)""".formatted(tuples, sameRows);
+        }
         List<String> expected = ask(query.summary().formatted(tuples));
         try (var watch = Hypercube.watch(batch, estimate -> {})) {
             var rows = batch.sql(sql).collectAsList().stream().map(row -> row.mkString("|"));
@@ -164,12 +176,17 @@ class SinceFuzzTest {
     }
 
     private static boolean changesRows(long seed) {
-        return seed % 2 == 1 && !Boolean.getBoolean("since.inner");
+        return (seed % 2 == 1 || isMixed(seed)) && !Boolean.getBoolean("since.inner");
     }
 
     /** The other histories that change rows delete some. */
     private static boolean updatesRows(long seed) {
-        return changesRows(seed) && seed % 4 == 3;
+        return changesRows(seed) && (seed % 4 == 3 || isMixed(seed));
+    }
+
+    /** It both deletes and updates. Its joins are inner ones, of which a DELETE makes no tuple. */
+    private static boolean isMixed(long seed) {
+        return seed % 8 == 4;
     }
 
     private void count(String what, boolean holds) {
@@ -217,8 +234,8 @@ class SinceFuzzTest {
 
     /** Each takes some rows of most files, so that the others are rewritten. */
     private void change(String table, long seed) throws SQLException {
-        String statement = updatesRows(seed)
-                ? "UPDATE %s SET dst = src WHERE mod(id, 5) = " + random.nextInt(5)
+        String statement = updatesRows(seed) && (!isMixed(seed) || appended % 2 == 0)
+                ? "UPDATE %s SET amount = amount + 1, dst = src WHERE mod(id, 5) = " + random.nextInt(5)
                 : List.of(
                                 "DELETE FROM %s WHERE day < " + (1 + random.nextInt(6)),
                                 "DELETE FROM %s WHERE mod(id, 7) = " + random.nextInt(7))

@@ -23,12 +23,14 @@ final class SinceQueries {
 
     private final Random random;
     private final boolean isAlwaysInner;
+    private final boolean givesAllIds;
     private final List<String> definitions = new ArrayList<>();
 
     /** Other queries give the ids of all their rows, so that EXCEPT ALL cannot take one tuple for another. */
     private boolean isInner;
 
-    SinceQueries(long seed, boolean isAlwaysInner) {
+    SinceQueries(long seed, boolean isAlwaysInner, boolean givesAllIds) {
+        this.givesAllIds = givesAllIds;
         this.isAlwaysInner = isAlwaysInner;
         this.random = new Random(seed);
     }
@@ -54,7 +56,7 @@ final class SinceQueries {
             if (!isInner && chance(0.3)) {
                 tests.add(subquery("t" + hop));
             }
-            if (!isInner || chance(0.5)) {
+            if (!isInner || givesAllIds || chance(0.5)) {
                 columns.add("t%d.id AS id%d".formatted(hop, hop));
             }
         }

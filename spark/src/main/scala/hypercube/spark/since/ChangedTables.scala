@@ -32,16 +32,22 @@ private final class ChangedTables(plan: LogicalPlan, version: Long, testedAbove:
 
   private def isReplaced(read: DataSourceV2Relation): Boolean = replaced(read.table.name) > 0
 
+  /** For a table that is compared, the columns in which a row is as it was: all of a reloaded one's, or those never updated. */
+  def identityOf(step: LogicalPlan): Seq[Attribute] = step match {
+    case Changing(read, _) if changeOf(read).isDefined => read.output.filterNot(_.isMetadataCol).diff(updatedIn(read))
+    case _ => Nil
+  }
+
   def updatedColumns: AttributeSet = AttributeSet(reads.flatMap(updatedIn))
 
   /** The plan, with marks that refuse it if it is run after a later change. */
-  def marked: LogicalPlan = plan.transformUpWithSubqueries { case Changing(read, _) =>
+  def marked(own: LogicalPlan): LogicalPlan = own.transformUpWithSubqueries { case Changing(read, _) =>
     val relied = if (changeOf(read).isDefined) Nil else read.output.filter(tested.contains)
     SinceMarks.relyingOn(read, version, replaced(read.table.name), relied.map(_.name).toSet)
   }
 
   /** The plan's tuples in the version. The other tables give their old rows, which a layout may already have. */
-  def earlier: LogicalPlan = KnownRows.revealed(plan.transformUpWithSubqueries {
+  def earlier(own: LogicalPlan): LogicalPlan = KnownRows.revealed(own.transformUpWithSubqueries {
     case known: KnownRows if known.areNew => LocalRelation(known.output)
     case Changing(read, _) =>
       changeOf(read).fold(TuplesByAge.rowsOf(read, LessThanOrEqual, version))(asOfVersion(read, _))

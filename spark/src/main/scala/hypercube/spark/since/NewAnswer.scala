@@ -40,15 +40,21 @@ private final class NewAnswer(version: Long) {
   private def newTuples(plan: LogicalPlan, read: AttributeSet, tested: AttributeSet): LogicalPlan = {
     val changed = new ChangedTables(plan, version, tested)
     val tuples = new TuplesByAge(changed.lastOldVersionOf)
-    val marked = changed.marked
-    val fresh = tuples.allFresh(marked)
+    val fresh = tuples.allFresh(changed.marked(plan))
     if (copiesAChoice(plan) || changed.exist && !plan.deterministic)
       Since.refuse("its tuples depend on chance, or on an arbitrary choice such as a LIMIT in a subquery")
     if (!changed.exist) fresh
     else
       TuplesByAge.withEachColumnOnce(plan.output.filterNot((changed.updatedColumns -- read).contains)) { columns =>
-        val old = Project(columns, KnownRows.revealed(tuples.old(marked)))
-        val made = BagDifference.of(ExpandSince.renewed(old), ExpandSince.renewed(Project(columns, changed.earlier)))
+        val rows = RowDigests.addedTo(plan, changed.identityOf)
+        def compared(own: LogicalPlan) = ExpandSince.renewed(Project(columns ++ rows.digests, KnownRows.revealed(own)))
+        // Whether a tuple passes a test above depends on these values, so they are compared.
+        val ignored = columns.indices.filter(at => (rows.changing -- tested).contains(columns(at)))
+        val gained = BagDifference.of(
+          compared(tuples.old(changed.marked(rows.plan))),
+          compared(changed.earlier(rows.plan)),
+          ignored)
+        val made = Project(gained.output.take(columns.size), gained)
         Union(Project(columns, fresh), made)
       }
   }
