@@ -63,6 +63,8 @@ Three more traps were found on paper.
 | 100,000 versions | 200,001 | 54 | 0.25 | 2.6 | 2.7 | 7.5 |
 | The same, expired | 147 | 1.2 | 0.24 | 3.7 | 2.8 | 5.9 |
 
+With `--machines 3 --stores expired --appends 20`, on a still busier machine, an append took 1.6 s in the new store and 1.0 s after 100,000 expired versions. The 20 tables took 15 s beside the feeds in both.
+
 Whole manifests would take about 1 GB for the 4,000 views. The 100,000 versions repeat the same snapshots, so they say nothing of a table that has 100,000 files because it was never compacted.
 
 For a minute at a time, three writers, two expirers, readers, pins and backups shared a store, each with random pauses of up to 2.5 s in its calls to the disk. In 6,800 versions none was stale, wrong or numbered twice, and 26 backups were restored whole.
