@@ -7,12 +7,13 @@ A half-published CSV result in an object store read as whole.
 
 **Cause.** A marker works by failing whoever reads it. The object store's placeholder is text, which is valid CSV.
 
-**Fix.** A Spark with our fixes, and `load`, look for markers themselves (`SkippedMarkers`, `FileListing`). They find those that their options would skip, and those beside the files that a wildcard or a list has chosen.
+**Fix.** A Spark with our fixes, and `load`, look for markers themselves (`SkippedMarkers`, `FileListing`). They find any in their listing, and those beside the files that a wildcard or a list has chosen.
+At first we refused a listed marker only under the options that skip files. A tester then got past one with a `LIMIT`, and with a filter on `_metadata`.
 A CSV result in an object store has a marker until its last part is there.
 
 **Test.** `aReaderThatSkipsFilesGetsAWholeResultOrNone` and `soDoesOneOfACatalogsPartitions` in `InterruptedWritesTest`, `RepeatedWritesTest.aLoadsWildcardDoesNotPassOverAMarker`, and `ResultPublisherTest`.
 
-**Cost.** One more listing of each folder from which files are chosen. A list of old files is refused during an append, although it would be whole. One file that is named by itself is not checked.
+**Cost.** One more listing of each folder from which files are chosen. A list of old files is refused during an append, although it would be whole. So is a folder that is read by its path, even if a filter would have left the changing partition out. One file that is named by itself is not checked.
 
 **What stays.** A reader that runs none of our code sees only the files that it asks for, and a plain folder cannot change several of those at once. That is the known issue `stock-reader-skips-markers`.
 A stream takes each file as it comes, and is not checked either.

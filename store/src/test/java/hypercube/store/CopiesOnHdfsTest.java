@@ -157,11 +157,30 @@ class CopiesOnHdfsTest {
             damage(cluster.getBlockFile(1, block).toPath(), flip);
             assertFails(ErrorCode.CORRUPT_STORE, stored, () -> it.rows(sums));
             assertDamageToBothCopiesAtOnceIsNamed(flip);
+            assertDamageToBothCopiesOfAManifestIsNamed();
         } finally {
             DataNode second = cluster.getDataNodes().get(1);
             cluster.stopDataNode(1);
             cluster.setDataNodeDead(second.getDatanodeId());
         }
+    }
+
+    /** The store is moved, so that nothing of it is remembered. */
+    private void assertDamageToBothCopiesOfAManifestIsNamed() throws Exception {
+        String manifest = "versions/" + it.store().latest().orElseThrow().number();
+        var file = it.disk().path(manifest);
+        hdfs().setReplication(file, (short) 2);
+        DFSTestUtil.waitReplication(hdfs(), file, (short) 2);
+        ExtendedBlock block = DFSTestUtil.getFirstBlock(hdfs(), file);
+        for (int copy = 0; copy < 2; copy++) {
+            damage(cluster.getBlockFile(copy, block).toPath(), bytes -> "?" + bytes.substring(1));
+        }
+        var moved = it.disk().root().suffix("-moved");
+        hdfs().rename(it.disk().root(), moved);
+        assertFails(
+                ErrorCode.CORRUPT_STORE,
+                manifest,
+                Fixture.at(moved.toString(), folder).store()::latest);
     }
 
     /** HDFS then reports neither copy, and says only that the block is missing. */

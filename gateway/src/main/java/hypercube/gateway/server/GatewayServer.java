@@ -125,7 +125,7 @@ public final class GatewayServer {
         damage.lookAt(store.join());
         serverContext.watchContact(() -> {
             store.join().requireReachable();
-            damage.lookAt(store.join());
+            damage.lookInBackgroundAt(store.join());
         });
         StoreDisk disk = StoreDisk.at(GatewaySetting.STORE.text(serverContext.conf()), SparkInternals.hadoopSettings());
         leadership.whenActive(epoch -> takeover.carryOut(store.join(), disk, epoch));

@@ -343,7 +343,7 @@ class InterruptedWritesTest {
             Runnable write =
                     () -> spark.range(11, 13, 1, 2).write().mode("overwrite").csv(file.toString());
             var run = new Interruption(step, true, InterruptedWritesTest::breakDisk).of(write);
-            read(() -> spark.table("t"))
+            readWithOurFixes(() -> spark.table("t"))
                     .ifPresent(ids -> assertTrue(List.of(OLD, List.of(11L, 12L)).contains(ids), run + " left " + ids));
             write.run();
             assertEquals(List.of(11L, 12L), ids(), run::toString);
@@ -356,12 +356,10 @@ class InterruptedWritesTest {
     /** Each reader would pass over the markers. */
     @Test
     void aReaderThatSkipsFilesGetsAWholeResultOrNone() throws IOException {
+        spark.sql("DROP TABLE IF EXISTS t");
         for (int step = 1; ; step++) {
             String folder = freshPath("local").toString();
             spark.range(1, 4, 1, 1).write().parquet(folder);
-            spark.sql("DROP TABLE IF EXISTS t");
-            spark.sql("CREATE TABLE t (id BIGINT) USING parquet OPTIONS (ignoreCorruptFiles true) LOCATION '%s'"
-                    .formatted(folder));
             var run = new Interruption(step, true, InterruptedWritesTest::breakDisk)
                     .of(() ->
                             spark.range(11, 13, 1, 2).write().mode("overwrite").parquet(folder));
@@ -369,12 +367,13 @@ class InterruptedWritesTest {
                     .map(file -> file.getPath().toString())
                     .toArray(String[]::new);
             List<Supplier<Dataset<Row>>> readers = List.of(
-                    () -> spark.table("t"),
+                    () -> spark.read().option("ignoreCorruptFiles", true).parquet(folder),
+                    () -> spark.read().schema("id BIGINT").parquet(folder).where("_metadata.file_name LIKE 'part-0%'"),
                     () -> spark.read().parquet(folder + "/part-0*"),
                     () -> spark.read().option("pathGlobFilter", "part-0*").parquet(folder),
                     () -> spark.read().parquet(names));
             for (var reader : readers) {
-                read(reader)
+                readWithOurFixes(reader)
                         .ifPresent(ids -> assertTrue(
                                 List.of(OLD, List.of(11L, 12L)).contains(ids),
                                 "%s left %s for reader %d".formatted(run, ids, readers.indexOf(reader))));
@@ -393,7 +392,7 @@ class InterruptedWritesTest {
             for (int step = 1; ; step++) {
                 createTable("local", form);
                 var run = new Interruption(step, true, InterruptedWritesTest::breakDisk).of(() -> spark.sql(form.sql));
-                read(() -> spark.table("t"))
+                readWithOurFixes(() -> spark.table("t"))
                         .ifPresent(ids -> assertTrue(List.of(OLD, form.result).contains(ids), run + " left " + ids));
                 spark.sql("INSERT INTO t SELECT 0, 0 WHERE false");
                 if (!run.hasStruck()) {
@@ -563,6 +562,15 @@ class InterruptedWritesTest {
 
     /** Empty if the reader meets a marker, or no path. */
     private static Optional<List<Long>> read(Supplier<Dataset<Row>> rows) {
+        spark.conf().set("spark.hypercube.fixes", false);
+        try {
+            return readWithOurFixes(rows);
+        } finally {
+            spark.conf().unset("spark.hypercube.fixes");
+        }
+    }
+
+    private static Optional<List<Long>> readWithOurFixes(Supplier<Dataset<Row>> rows) {
         try {
             if (spark.catalog().tableExists("t")) {
                 spark.catalog().refreshTable("t");

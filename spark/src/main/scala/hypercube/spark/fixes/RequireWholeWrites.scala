@@ -37,9 +37,10 @@ private final class RequireWholeWrites(session: SparkSession) extends (LogicalPl
         plain.refresh()
         throw refusal
       }
-      for (marker <- SkippedMarkers.inListing(plain, options).orElse(SkippedMarkers.forMissingFile(plain, hadoop)))
+      for (marker <- SkippedMarkers.forMissingFile(plain, hadoop))
         refuse(SkippedMarkers.refusal(marker))
       for (first <- plain.allFiles().headOption if !checked.contains(first)) {
+        SkippedMarkers.inListing(plain).map(SkippedMarkers.refusal).foreach(refuse)
         val isOneName =
           plain.rootPaths.size == 1 && !options.contains(Wildcards) && !options.get("path").exists(isWildcard)
         if (!isOneName) SkippedMarkers.besideChosenFiles(plain, hadoop).map(SkippedMarkers.refusal).foreach(refuse)

@@ -5,26 +5,19 @@ import scala.util.Try
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
-import org.apache.spark.sql.catalyst.FileSourceOptions
-import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
 
-/** Finds an unfinished write whose marker would not fail a reader, because that reader skips files. */
+/** Finds an unfinished write for a reader that might skip its markers. */
 private object SkippedMarkers {
-  private val Filters = Seq("pathGlobFilter", "modifiedBefore", "modifiedAfter")
 
-  /** One that the listing has, and that the reader's options pass over. */
-  def inListing(listing: InMemoryFileIndex, options: Map[String, String]): Option[Path] = {
-    val chosen = CaseInsensitiveMap(options)
-    val skipsFiles = new FileSourceOptions(chosen).ignoreCorruptFiles || Filters.exists(chosen.contains)
-    if (skipsFiles) listing.allFiles().map(_.getPath).find(isMarker) else None
-  }
+  /** No task need open it: an option, a filter on the files' names or a limit may pass over it. */
+  def inListing(listing: InMemoryFileIndex): Option[Path] = listing.allFiles().map(_.getPath).find(isMarker)
 
   /** One beside the files that a wildcard or a list of names has chosen. A folder that may not be listed shows none. */
   def besideChosenFiles(listing: InMemoryFileIndex, settings: => Configuration): Option[Path] = {
     lazy val hadoop = settings
     val listed = listing.allFiles().map(_.getPath).toSet
-    val folders = listing.rootPaths.filter(listed).map(_.getParent).toSet -- listed.filter(isMarker).map(_.getParent)
+    val folders = listing.rootPaths.filter(listed).map(_.getParent).toSet
     folders.iterator
       .flatMap(folder => Try(filesAt(folder, hadoop).list(folder)).getOrElse(Nil))
       .map(_.getPath)

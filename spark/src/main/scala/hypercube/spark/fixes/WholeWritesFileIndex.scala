@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.datasources._
  *
  * @param source the catalog's own, which holds the cache
  */
-private final class WholeWritesFileIndex(session: SparkSession, source: CatalogFileIndex, options: Map[String, String])
+private final class WholeWritesFileIndex(session: SparkSession, source: CatalogFileIndex)
     extends CatalogFileIndex(session, source.table, source.sizeInBytes) {
 
   override def refresh(): Unit = source.refresh()
@@ -29,7 +29,7 @@ private final class WholeWritesFileIndex(session: SparkSession, source: CatalogF
     .fold(missing => throw RequireWholeWrites.refusal(missing), withoutSkippedMarkers)
 
   private def withoutSkippedMarkers(listing: InMemoryFileIndex): InMemoryFileIndex = {
-    for (marker <- SkippedMarkers.inListing(listing, options)) {
+    for (marker <- SkippedMarkers.inListing(listing)) {
       refresh()
       throw SkippedMarkers.refusal(marker)
     }
@@ -71,7 +71,7 @@ private object WholeWritesFileIndex {
         plan.transformUpWithSubqueries {
           case scan @ LogicalRelationWithTable(files @ HadoopFsRelation(own: CatalogFileIndex, _, _, _, _, _), _)
               if own.getClass == classOf[CatalogFileIndex] =>
-            val checking = new WholeWritesFileIndex(files.sparkSession, own, files.options)
+            val checking = new WholeWritesFileIndex(files.sparkSession, own)
             scan.copy(files.copy(checking, options = files.options.updated(Mark, "true"))(files.sparkSession))
         }
   }

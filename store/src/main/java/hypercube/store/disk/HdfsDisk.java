@@ -21,6 +21,7 @@ import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.util.functional.RemoteIterators;
 
@@ -43,6 +44,10 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
         return ask(hdfs -> {
             try (InputStream in = hdfs.open(path(name))) {
                 return in.readAllBytes();
+            } catch (BlockMissingException missing) {
+                throw MissingBlockProbe.damageBehind(missing, root, hadoop)
+                        .map(IOException.class::cast)
+                        .orElse(missing);
             }
         });
     }

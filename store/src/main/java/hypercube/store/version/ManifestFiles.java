@@ -157,6 +157,9 @@ final class ManifestFiles {
         try {
             return disk.read(file);
         } catch (ChecksumException mismatch) {
+            if (disk.isHdfs()) {
+                throw mismatch; // It has no checksum files.
+            }
             try (InputStream in = DiskChecksums.of(disk).open(file)) {
                 return in.readAllBytes();
             }
