@@ -9,6 +9,7 @@ A half-published CSV result in an object store read as whole.
 
 **Fix.** A Spark with our fixes, and `load`, look for markers themselves (`SkippedMarkers`, `FileListing`). They find any in their listing, and those beside the files that a wildcard or a list has chosen.
 At first we refused a listed marker only under the options that skip files. A tester then got past one with a `LIMIT`, and with a filter on `_metadata`.
+Nor had `pathGlobFilter` been covered, since Spark's listing applies it first. Our test had hidden that, by refreshing a table whose refusal came before each reader. Such a reader's folders are now listed without the filter too.
 A CSV result in an object store has a marker until its last part is there.
 
 **Test.** `aReaderThatSkipsFilesGetsAWholeResultOrNone` and `soDoesOneOfACatalogsPartitions` in `InterruptedWritesTest`, `RepeatedWritesTest.aLoadsWildcardDoesNotPassOverAMarker`, and `ResultPublisherTest`.

@@ -39,8 +39,9 @@ private final class RequireWholeWrites(session: SparkSession) extends (LogicalPl
       }
       for (marker <- SkippedMarkers.forMissingFile(plain, hadoop))
         refuse(SkippedMarkers.refusal(marker))
+      if (!plain.allFiles().headOption.exists(checked.contains))
+        SkippedMarkers.inListing(session, plain, options).map(SkippedMarkers.refusal).foreach(refuse)
       for (first <- plain.allFiles().headOption if !checked.contains(first)) {
-        SkippedMarkers.inListing(plain).map(SkippedMarkers.refusal).foreach(refuse)
         val isOneName =
           plain.rootPaths.size == 1 && !options.contains(Wildcards) && !options.get("path").exists(isWildcard)
         if (!isOneName) SkippedMarkers.besideChosenFiles(plain, hadoop).map(SkippedMarkers.refusal).foreach(refuse)

@@ -5,13 +5,21 @@ import scala.util.Try
 import hypercube.core.error.{CodedException, ErrorCode}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
 
 /** Finds an unfinished write for a reader that might skip its markers. */
 private object SkippedMarkers {
+  private val Filters = Seq("pathGlobFilter", "modifiedBefore", "modifiedAfter")
 
-  /** No task need open it: an option, a filter on the files' names or a limit may pass over it. */
-  def inListing(listing: InMemoryFileIndex): Option[Path] = listing.allFiles().map(_.getPath).find(isMarker)
+  /** No task need open it, as under a limit. A listing that these options filter does not even have it, and is made anew. */
+  def inListing(session: SparkSession, listing: InMemoryFileIndex, options: Map[String, String]): Option[Path] = {
+    val (filters, others) = options.toSeq.partition(option => Filters.exists(_.equalsIgnoreCase(option._1)))
+    val whole =
+      if (filters.isEmpty) listing
+      else new InMemoryFileIndex(session, listing.rootPaths, others.toMap.updated("recursiveFileLookup", "true"), None)
+    whole.allFiles().map(_.getPath).find(isMarker)
+  }
 
   /** One beside the files that a wildcard or a list of names has chosen. A folder that may not be listed shows none. */
   def besideChosenFiles(listing: InMemoryFileIndex, settings: => Configuration): Option[Path] = {

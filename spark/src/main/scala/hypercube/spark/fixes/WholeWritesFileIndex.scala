@@ -29,7 +29,7 @@ private final class WholeWritesFileIndex(session: SparkSession, source: CatalogF
     .fold(missing => throw RequireWholeWrites.refusal(missing), withoutSkippedMarkers)
 
   private def withoutSkippedMarkers(listing: InMemoryFileIndex): InMemoryFileIndex = {
-    for (marker <- SkippedMarkers.inListing(listing)) {
+    for (marker <- SkippedMarkers.inListing(session, listing, table.storage.properties)) {
       refresh()
       throw SkippedMarkers.refusal(marker)
     }
