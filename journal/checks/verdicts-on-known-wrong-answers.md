@@ -4,7 +4,7 @@ At `5fadf869` the project's records showed these wrong answers, which no reprodu
 
 | Name | Verdict | Why |
 |---|---|---|
-| since-repeats-or-misses | Fixed | [Updated and replaced tables are compared with the earlier version](../bugs/since-repeats-or-misses.md). A `DELETE` or a rollback [still makes nothing new](../decisions/since.md#updates-and-reloads), by choice |
+| since-repeats-or-misses | Fixed, but for rows whose key is assigned too, which is listed as `since-confuses-updated-rows` | [Updated and replaced tables are compared with the earlier version](../bugs/since-repeats-or-misses.md). A `DELETE` or a rollback [still makes nothing new](../decisions/since.md#updates-and-reloads), by choice |
 | numerals-ordered-as-text | Fixed | [Each form is refused where it would be wrong](../bugs/numerals-ordered-as-text.md) |
 | long-frame-of-doubles | Fixed | [Such a frame is exact](../bugs/long-frame-of-doubles.md), and so differs from Spark's only by Spark's own errors |
 | with-chooses-twice | Seven more forms are fixed. The rest is listed as `guarded-choice-made-twice` | [Sharing a step that may fail broke valid queries](../bugs/with-chooses-twice.md#what-is-left) |

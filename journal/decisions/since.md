@@ -112,3 +112,5 @@ Only the changed tables are read as of V. The others give their old rows, which 
 Rows have no identity, and we first compared tuples by their selected values. A tester showed that this drops a reloaded table's new transfer if its payer had another in V, and repeats every alert that shows an updated column.
 So each tuple now carries a digest of its rows: of all columns of a reloaded table, and of those that no update has touched. The price is that a reloaded row with any changed value is new, as it was before.
  A `DELETE` and a rollback still make nothing new: retention would otherwise turn old payments into "first" ones, and a rollback brings back what has been reported.
+
+The untouched columns need not be a key. If a statement assigns to `id` as well, one account that falls below a threshold cancels a like one that rises above it. By the values alone, that cannot be told from one account whose shown column has changed, so it would take a stored number for each row. It is the known issue `since-confuses-updated-rows`.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.Dataset;
@@ -90,6 +91,22 @@ class SinceChangedTablesTest {
                 "[456]",
                 news(
                         "SELECT array_join(accounts, '') FROM rings(TABLE(pay), 'src', 'dst', 3, 3, through => TABLE(VALUES (1), (4)))"));
+    }
+
+    @Test
+    void anUpdatedRowWithAnotherPartnerIsANewTuple() {
+        session.sql("UPDATE pay SET dst = 3 WHERE id = 3");
+        assertEquals("[3,3]", news("SELECT pay.id, dst FROM pay JOIN party ON dst = party.id"));
+    }
+
+    @Test
+    @KnownIssue(name = "since-confuses-updated-rows", failsWith = "has become risky")
+    void aRowIsToldFromAnotherAlthoughItsKeyWasAssigned() {
+        since = session.sql("CREATE OR REPLACE TABLE party AS FROM VALUES (1, 90, 'x'), (2, 10, 'x') v(id, risk, city)")
+                .first()
+                .getAs("version");
+        session.sql("UPDATE party SET id = id, risk = 100 - risk");
+        assertEquals("[2]", news("SELECT id FROM party WHERE risk > 80"), "It has become risky");
     }
 
     @Test

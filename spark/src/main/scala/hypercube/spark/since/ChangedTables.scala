@@ -32,10 +32,20 @@ private final class ChangedTables(plan: LogicalPlan, version: Long, testedAbove:
 
   private def isReplaced(read: DataSourceV2Relation): Boolean = replaced(read.table.name) > 0
 
-  /** For a table that is compared, the columns in which a row is as it was: all of a reloaded one's, or those never updated. */
+  /**
+   * The columns by which a table's rows are known: all of a reloaded one's, or those never updated. Of a table that is not
+   * compared they are the tested ones, which are read anyway.
+   */
   def identityOf(step: LogicalPlan): Seq[Attribute] = step match {
     case Changing(read, _) if changeOf(read).isDefined => read.output.filterNot(_.isMetadataCol).diff(updatedIn(read))
+    case Changing(read, _) => read.output.filter(tested.contains)
     case _ => Nil
+  }
+
+  /** The columns in which a row that is so known may differ from what it was. */
+  def changingIn(step: LogicalPlan): AttributeSet = step match {
+    case Changing(read, _) if changeOf(read).isDefined => read.outputSet -- identityOf(read)
+    case _ => AttributeSet.empty
   }
 
   def updatedColumns: AttributeSet = AttributeSet(reads.flatMap(updatedIn))

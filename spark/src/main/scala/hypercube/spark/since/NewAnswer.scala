@@ -46,7 +46,7 @@ private final class NewAnswer(version: Long) {
     if (!changed.exist) fresh
     else
       TuplesByAge.withEachColumnOnce(plan.output.filterNot((changed.updatedColumns -- read).contains)) { columns =>
-        val rows = RowDigests.addedTo(plan, changed.identityOf)
+        val rows = RowDigests.addedTo(plan, changed)
         def compared(own: LogicalPlan) = ExpandSince.renewed(Project(columns ++ rows.digests, KnownRows.revealed(own)))
         // Whether a tuple passes a test above depends on these values, so they are compared.
         val ignored = columns.indices.filter(at => (rows.changing -- tested).contains(columns(at)))

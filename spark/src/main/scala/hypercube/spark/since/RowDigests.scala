@@ -14,9 +14,8 @@ private final case class RowDigests(plan: LogicalPlan, digests: Seq[Attribute], 
 
 private object RowDigests {
 
-  /** @param identity the columns by which a table's rows are known. It gets no digest if there are none */
-  def addedTo(plan: LogicalPlan, identity: LogicalPlan => Seq[Attribute]): RowDigests = {
-    val below = plan.children.map(addedTo(_, identity))
+  def addedTo(plan: LogicalPlan, tables: ChangedTables): RowDigests = {
+    val below = plan.children.map(addedTo(_, tables))
     val (digests, changing) = (below.flatMap(_.digests), AttributeSet.fromAttributeSets(below.map(_.changing)))
     def changes(value: Expression) = value.references.exists(changing.contains)
     def having(step: LogicalPlan, changed: Seq[Attribute]) = {
@@ -24,11 +23,11 @@ private object RowDigests {
       RowDigests(step, digests.filter(step.outputSet.contains), AttributeSet(changed))
     }
     plan match {
-      case _: LeafNode if identity(plan).nonEmpty =>
-        val known = identity(plan)
+      case _: LeafNode if tables.identityOf(plan).nonEmpty =>
+        val known = tables.identityOf(plan)
         // A hash passes over a NULL, and would not tell in which column it stands.
         val digest = Alias(new XxHash64(known.flatMap(own => Seq(IsNull(own), BagDifference.keyOf(own)))), "digest")()
-        RowDigests(Project(plan.output :+ digest, plan), Seq(digest.toAttribute), plan.outputSet -- known)
+        RowDigests(Project(plan.output :+ digest, plan), Seq(digest.toAttribute), tables.changingIn(plan))
       case _ if digests.isEmpty => RowDigests(plan, Nil, AttributeSet.empty)
       case Project(columns, _) =>
         having(Project(columns ++ digests, below.head.plan), columns.filter(changes).map(_.toAttribute))
