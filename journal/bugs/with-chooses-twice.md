@@ -55,3 +55,6 @@ We tried sharing every step that breaks ties, whatever it might raise, as a data
 
 The planner cannot tell whether an order has ties, so this would break queries that are right today. It was not kept.
 The next thing to try is to leave the columns that may fail to their readers, as `DeferredColumns` does for other copies. That would serve the second and third cases, but not an error inside an aggregate function.
+
+A last tester found `temporary-view-draws-anew`: each use of a temporary view is analysed apart, so a `TABLESAMPLE`, a `rand()` over a mere scan, or a function's body gets another seed each time.
+The one attempt, which knew a body's draws by their place, took two calls in one view for one, as told above. The seeds would have to be made equal for each use of the whole view. That was not tried.

@@ -7,7 +7,7 @@ At `5fadf869` the project's records showed these wrong answers, which no reprodu
 | since-repeats-or-misses | Fixed, but for rows whose key is assigned too, which is listed as `since-confuses-updated-rows` | [Updated and replaced tables are compared with the earlier version](../bugs/since-repeats-or-misses.md). A `DELETE` or a rollback [still makes nothing new](../decisions/since.md#updates-and-reloads), by choice |
 | numerals-ordered-as-text | Fixed | [Each form is refused where it would be wrong](../bugs/numerals-ordered-as-text.md) |
 | long-frame-of-doubles | Fixed | [Such a frame is exact](../bugs/long-frame-of-doubles.md), and so differs from Spark's only by Spark's own errors |
-| with-chooses-twice | Seven more forms are fixed. The rest is listed as `guarded-choice-made-twice` | [Sharing a step that may fail broke valid queries](../bugs/with-chooses-twice.md#what-is-left) |
+| with-chooses-twice | Seven more forms are fixed. The rest is listed as `guarded-choice-made-twice` and `temporary-view-draws-anew` | [Sharing a step that may fail broke valid queries](../bugs/with-chooses-twice.md#what-is-left) |
 | rdd-split-left-as-in-spark | Fixed for a query without a join. The rest is a limit of Spark's, which the guarantees name | [No extension sees a program's own shuffle](../bugs/rdd-random-split-overlaps.md#above-a-shuffle-or-a-reduced-scan) |
 | sparks-other-wrong-answers | One more is fixed. The survey is still open | [A `MERGE` into an Iceberg table multiplied rows](../bugs/merge-by-source-multiplies-rows.md). See below |
 

@@ -114,3 +114,4 @@ So each tuple now carries a digest of its rows: of all columns of a reloaded tab
  A `DELETE` and a rollback still make nothing new: retention would otherwise turn old payments into "first" ones, and a rollback brings back what has been reported.
 
 The untouched columns need not be a key. If a statement assigns to `id` as well, one account that falls below a threshold cancels a like one that rises above it. By the values alone, that cannot be told from one account whose shown column has changed, so it would take a stored number for each row. It is the known issue `since-confuses-updated-rows`.
+The usual `MERGE` sets its key to the value that its `ON` has just found equal, so that counts as no assignment.

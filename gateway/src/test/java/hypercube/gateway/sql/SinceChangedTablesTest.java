@@ -99,6 +99,23 @@ class SinceChangedTablesTest {
         assertEquals("[3,3]", news("SELECT pay.id, dst FROM pay JOIN party ON dst = party.id"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "party USING scores s ON party.id = s.id WHEN MATCHED THEN UPDATE SET id = s.id, risk = s.risk",
+                "party p USING scores s ON s.id = p.id AND s.risk > 0 WHEN MATCHED THEN UPDATE SET *"
+            })
+    void aMergeThatAssignsItsOwnKeyKeepsIt(String merge) {
+        since = session.sql(
+                        "CREATE OR REPLACE TABLE party AS FROM VALUES (1, 90, 'x'), (2, 10, 'x'), (3, 85, 'x') v(id, risk, city)")
+                .first()
+                .getAs("version");
+        session.sql(
+                "CREATE OR REPLACE TEMP VIEW scores AS FROM VALUES (1, 10, 'x'), (2, 90, 'x'), (3, 86, 'x') v(id, risk, city)");
+        session.sql("MERGE INTO " + merge);
+        assertEquals("[2,90]", news("SELECT id, risk FROM party WHERE risk > 80"));
+    }
+
     @Test
     @KnownIssue(name = "since-confuses-updated-rows", failsWith = "has become risky")
     void aRowIsToldFromAnotherAlthoughItsKeyWasAssigned() {

@@ -333,6 +333,21 @@ class StoredFunctionsTest {
         assertEquals(firstColumn(both), firstColumn("FROM drawn"));
     }
 
+    /** Two independent draws of some 300 rows among 3,000 do not agree. */
+    @ParameterizedTest
+    @ValueSource(strings = {"many TABLESAMPLE (10 PERCENT)", "many WHERE rand() < 0.1", "some_of_many()"})
+    @KnownIssue(name = "temporary-view-draws-anew", failsWith = "draws for each use")
+    void aTemporaryViewThatIsReadTwiceDrawsOnce(String rows) {
+        session.sql("CREATE OR REPLACE TABLE many AS FROM range(3000)");
+        session.sql(
+                "CREATE OR REPLACE FUNCTION some_of_many() RETURNS TABLE RETURN SELECT id FROM many ORDER BY rand() LIMIT 300");
+        session.sql("CREATE OR REPLACE TEMP VIEW drawn AS SELECT id FROM " + rows);
+        assertEquals(
+                "0",
+                firstColumn("SELECT count(*) FROM drawn WHERE id NOT IN (SELECT id FROM drawn)"),
+                "It draws for each use");
+    }
+
     @Test
     void aTableFunctionTakesASubquery() {
         assertEquals(firstColumn("FROM paid_by(1)"), firstColumn("FROM paid_by((SELECT min(src) FROM pay))"));
