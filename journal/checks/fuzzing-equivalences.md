@@ -32,5 +32,7 @@ Our first grammar left 13% of the cases without an oracle, since DuckDB has no c
 ## What it found
 
 The first 10,000 cases or so gave no wrong answer, four internal errors and one query whose planning did not end. They are [a hidden equality](../bugs/hidden-equality-fails-a-sweep.md) and [chains of subqueries](../bugs/chain-of-three-subqueries-fails.md).
+With both fixes, 24 new histories (seeds 2000 to 2011 and 3000 to 3011, 120 cases a round) gave **10,164 answers, all equal to DuckDB's, and no failure.** 7,818 of them had rows.
+Another 329 cases were refused, each because an argument would be rounded. That build lacked the later changes to `since` and to choices that are read twice.
 
 It has only whole numbers and decimals, one process, and no faults. It draws no `SINCE` across an update, which `SinceFuzzTest` does.

@@ -12,6 +12,20 @@ One find is not fixed. A resumed night of `5fadf869` fails a complete result who
 
 Not tried: five coordinators, a restore under faults, and Spark's JDBC driver, which could not be had.
 
+## The fixes, tried by four more testers
+
+Each had 20 to 40 minutes, on a computer with several times as much work as cores. So they could not judge speed.
+
+| Fixes | Found | Now |
+|---|---|---|
+| Writes, readers, the fence and restarts | A `save` beside the store was still undone. A `LIMIT` read a crashed overwrite. A Hive overwrite appended. A damaged manifest on HDFS left the cluster "ready". A plain file was taken for Iceberg's | The first four are mended. The last must be renamed |
+| `since`, choices, numerals, frames and heavy keys | Two new wrong answers: a missed appended transfer, and one draw for two seeds. A `DELETE` that newly failed, and gaps in `since` | Mended |
+| The store's format, and memory | No loss in 390 changes under 7 faults. A guard was lost beside 401 `AND`s, and 30,000 brackets filled a heap | Mended |
+| The second round of fixes to `since`, choices and readers | No miss in 206 random histories over keyed tables. Misses where the columns that no statement assigns are no key. A temporary view that draws anew, one form of which an earlier fix had mended and a later one broke again | Known issues |
+
+No tester has tried the last fixes: `save` on the store's whole file system, the code for stock clients, the Hive overwrite, the damaged manifest, and the bound on broadcasts.
+Nor has one tried `lay_out()` under a loss, packing during a failover of HDFS, copied tables in a small heap, or a real kill by the kernel.
+
 ## The promises
 
 Of the 241 promises that the brief and the manual made at `5fadf869`, the record kept 92 and a part of 33, broke 5, and did not exercise 111. Four broke by the finds above, and the fifth only in the ways that the manual states.
