@@ -23,5 +23,6 @@ Where the time, memory and rows went, at the commit that each entry names. [Perf
 - [A local yardstick for slow machines](the-local-yardstick.md)
 - [Timing the build with narrow indexes](timing-the-narrow-indexes.md)
 - [Joins and stages on nights that nobody has tuned for](unseen-nights.md)
+- [What the fixes at the limits cost](what-the-fixes-at-the-limits-cost.md)
 - [What four withdrawals cost the night](withdrawals.md)
 - [Work that grew with the files and the shards](work-for-each-shard.md)
